@@ -55,6 +55,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Topics that end, and groups that stay](topics-that-end.md): the refusal to move a topic, the stop at old offsets, claims on groups, and the runs beside Kafka.
 - [Producer ids that belong to a token](producer-ids-that-belong-to-a-token.md): no search of other tokens or moved files, `token renew`, and a full table that forgets nobody.
 - [Times that are ahead](times-that-are-ahead.md): writers log their lead over the cluster's clock, and searches begin that much earlier.
+- [A group's offset, from one rule](a-groups-offset-in-one-rule.md): what a move records, a model of every short history, and telling a reset from a stale consumer.
 - [An hour with eight real Kafka clients](real-kafka-clients.md): the fault matrix, a batch that waited at a paused gateway, and `latest` during an outage.
 - [Fencing relayed requests](fencing-relayed-requests.md): a date, a deadline and a sender keep an abandoned request from acting later, and two cases have no fix.
 - [Kafka's idempotence](kafka-idempotence.md): a gateway asks the leader what a producer has stored, and never leaves a lease with a batch in doubt.

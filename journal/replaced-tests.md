@@ -3303,3 +3303,16 @@ These changed with [the ledger](one-ledger-for-a-directory.md). No seed, timing 
 `test_a_shipper_that_restarts_its_numbering_…` and the probe `epochs` accepted that an equal batch with no epoch is dropped ([L1302](bugs/L1302-numbers-without-an-epoch.md)). They now demand its refusal. Other tests that number without an epoch send `Tallyfs-Sequence-Never-Restarts`, and are otherwise the same.
 
 The simulated network now delivers what is on its way when a connection without linger closes, and what has arrived before a reset. From level 4, the simulator's producers that aren't idempotent give up at random and go on, where they used to stop ([W1301](bugs/W1301-a-late-batch.md)). No checker changed. This has had no independent check.
+## Kafka's groups that skipped, as on Kafka
+
+These asserted a skip as right. This has had no independent check.
+
+| The story | It now demands |
+|---|---|
+| `as_on_kafka_a_seek_beyond_the_offsets_of_a_loss…` | An error first, and then the same records |
+| `as_on_kafka_a_young_group…` | The partition's start. Its two siblings resume groups first, so they still test the gateway's memory and the member's id |
+| `as_on_kafka_a_consumer_that_is_no_member…` | That the commit is refused, in `kafka_unread.rs` |
+| `as_on_kafka_a_group_has_no_offset_in_a_partition_that_was_added_at_level_1` | The start of both partitions, once the upgrade is finalized |
+| `a_group_that_was_behind_when_its_topic_was_moved…` | That the reset comes from outside the group. A member's commit used to do |
+
+`a_group_begins_at_the_start_of_a_partition_that_a_native_writer_added_after_its_consumer` now waits for the older partition's record to be reported, since an unreported one counts as new.

@@ -543,6 +543,14 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [X14](X14-member-list-for-a-revoked-token.md) | Fixed | A removed coordinator listed the members for a revoked token |
 | [X26](X26-a-token-uses-up-a-files-indices.md) | Fixed | One token can use up the chunk indices of a file that it shares |
 | [X30](X30-any-reader-could-take-a-consumer.md) | Fixed | Any read token could take over another's consumer |
+| [W1400](W1400-no-offset-in-a-topic-made-again.md) | Fixed | A group was told that it had no offset just after its topic was made again |
+| [W1401](W1401-a-group-passed-a-moved-topic.md) | Fixed | A group passed a moved topic's unread records |
+| [W1402](W1402-a-commit-undid-a-seek.md) | Fixed | A seek missed a quiet group, or was undone by a commit |
+| [W1403](W1403-hidden-partitions.md) | Fixed | A topic hid its files beyond a missing number, or beyond 255 |
+| [W1404](W1404-resets-that-could-skip.md) | Fixed | A group was reset to the end after a restore, or in a partition that had been empty |
+| [W1405](W1405-a-kafka-seek-before-an-old-loss.md) | Fixed | A Kafka consumer that sought to just before an old loss wasn't told |
+| [W1406](W1406-old-times-that-were-ahead.md) | Fixed | A search by time passed old records whose times were ahead |
+| [H1407](H1407-a-static-member-fenced-itself.md) | Fixed | A static member was fenced by its own restart |
 | [X31](X31-unpaid-work-in-kafkas-port.md) | Fixed | One token could stall a gateway, or fill its memory, through Kafka's port |
 | [X32](X32-a-faulty-pack-stops-consumers.md) | Fixed | One faulty pack stops a partition's Kafka consumers |
 | [X33](X33-purged-records-on-an-idle-disk.md) | Fixed | Purged records stayed on an idle disk |

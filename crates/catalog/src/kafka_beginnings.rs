@@ -2,16 +2,15 @@
 //!
 //! A group's offsets go with their files, so this is kept under the topic's name, and outlasts them.
 
-use std::collections::BTreeMap;
-
 use protocol::level::{Feature, Since};
 use protocol::messages::consumers::ConsumerName;
-use protocol::messages::topics::{ForgetGroup, GetOffsetLeft, IsNewToGroup};
+use protocol::messages::topics::ForgetGroup;
 use protocol::{Access, FileId, FilePath, LogIndex, Refusal, Rights};
 use serde::{Deserialize, Serialize};
 
 use super::evicting_table::{Entry, Evictable, EvictingTable};
 use super::kafka_offsets::Name;
+use super::kafka_unread::OffsetsLeft;
 use super::quotas::Owner;
 use super::snapshot::KAFKA_BEGINNING;
 use super::{Catalog, Uptime};
@@ -20,16 +19,16 @@ pub(super) type KafkaBeginnings = EvictingTable<Beginning>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Beginning {
-    topic: FilePath,
+    pub topic: FilePath,
     /// Where the group has no offset in one of these, it follows its own `auto.offset.reset`.
-    partitions: Vec<FileId>,
+    pub partitions: Vec<FileId>,
     /// The group's offset in each partition whose file has been moved away, until it has one there again.
-    offsets_left: Since<3, BTreeMap<Name, u64>>,
+    pub offsets_left: Since<3, OffsetsLeft>,
     /// The entry that made this note, or zero below level 3.
-    made: Since<3, LogIndex>,
+    pub made: Since<3, LogIndex>,
 }
 
-/// A group's offset in a file that is leaving its name.
+/// A group's offset in a file that is leaving its name, at level 3.
 pub(super) struct OffsetLeft {
     note: Name,
     partition: Name,
@@ -47,23 +46,38 @@ impl Evictable for Beginning {
     }
 }
 
-fn name_of(group: &ConsumerName, topic: &FilePath) -> Name {
+pub(super) fn name_of(group: &ConsumerName, topic: &FilePath) -> Name {
     Name::hashed(group.as_str().as_bytes()).child(topic.as_str().as_bytes())
 }
 
 impl Catalog {
-    pub fn is_new_to_group(&self, IsNewToGroup { group, topic, partition, .. }: &IsNewToGroup) -> bool {
-        let beginning = self.kafka_beginnings.entries().get(&name_of(group, topic));
-        beginning.is_some_and(|it| !it.value.partitions.contains(partition))
+    pub(super) fn note_of(&self, group: &ConsumerName, topic: &FilePath) -> Option<&Beginning> {
+        Some(&self.kafka_beginnings.entries().get(&name_of(group, topic))?.value)
     }
 
-    /// A group that was in the topic before the partition's file, and left no offset, is at 0.
-    pub fn offset_left(&self, GetOffsetLeft { group, topic, index, .. }: &GetOffsetLeft) -> Option<u64> {
-        let beginning = &self.kafka_beginnings.entries().get(&name_of(group, topic))?.value;
-        let file = *self.partitions_of(self.resolve(topic).ok()?).get(*index as usize)?;
-        let (name, range) = self.served_range(file)?;
-        let is_older = *beginning.made < *range.log_index && !beginning.partitions.contains(&file);
-        beginning.offsets_left.get(&name).copied().or(is_older.then_some(0))
+    /// Whether a group that has no offset in a file is given its start, since a reset to the end could skip records.
+    pub fn is_owed_start(&self, group: &ConsumerName, topic: &FilePath, file: FileId) -> bool {
+        let note = self.note_of(group, topic);
+        if note.is_some_and(|it| !it.partitions.contains(&file)) {
+            return true;
+        }
+        let Some((_, range)) = self.served_range(file) else { return false };
+        if self.are_groups_suspended() {
+            return true;
+        }
+        // A note that was made after the file came may have replaced one that was dropped, or date from an upgrade.
+        let made = note.map(|it| *it.made);
+        if made.is_some_and(|it| LogIndex(0) < it && it <= *range.log_index) {
+            return false;
+        }
+        // Level 2 dated neither, so there any offset may be older than the file.
+        let is_undated =
+            made == Some(LogIndex(0)) && *range.log_index == LogIndex(0) && self.has(Feature::EndedTopics);
+        let is_older = |other: &FileId| {
+            let consumer = self.consumer(*other, group).ok().flatten();
+            consumer.is_some_and(|it| is_undated || it.handle.id.0 < range.log_index.0.0)
+        };
+        self.resolve(topic).is_ok_and(|node| self.partitions_of(node).iter().any(is_older))
     }
 
     pub(super) fn offsets_left_in(&self, file: FileId) -> Vec<OffsetLeft> {
@@ -109,14 +123,13 @@ impl Catalog {
         Beginning { topic, partitions, offsets_left: Since::default(), made: made.into() }
     }
 
-    /// A lease may have records that it has yet to report.
+    /// A lease may have records that it has yet to report. From level 4 those are given to the group, though it may not want them,
+    /// since a reset would also skip all that come later.
     fn may_have_records(&self, id: FileId) -> bool {
-        self.leases_of(id).next().is_some() || self.file(id).is_some_and(|file| file.totals.records > 0)
-    }
-
-    fn forget_offset_left(&self, beginning: &mut Beginning, file: FileId) {
-        if let Some((partition, _)) = self.served_range(file) {
-            beginning.offsets_left.remove(&partition);
+        let Some(file) = self.file(id) else { return false };
+        match self.has(Feature::UnreadOffsets) {
+            true => self.totals_with_open_chunks(id, file).records > 0,
+            false => file.totals.records > 0 || self.leases_of(id).next().is_some(),
         }
     }
 
@@ -126,8 +139,20 @@ impl Catalog {
             let name = name_of(group, &topic);
             let earlier = self.kafka_beginnings.remove(name).map(|it| it.value);
             let mut value = earlier.unwrap_or_else(|| self.new_beginning(topic, node));
-            self.forget_offset_left(&mut value, file);
+            if !self.has(Feature::UnreadOffsets) {
+                self.forget_offsets_left(&mut value, file, false);
+            }
             self.kafka_beginnings.insert(name, Entry { owner, saved: self.uptime(), value });
+        }
+    }
+
+    /// The group's members have opened its consumer in a file, or somebody else has set its place there.
+    pub(super) fn handle_group_placed(&mut self, group: &ConsumerName, file: FileId, is_reset: bool) {
+        for (topic, _) in self.possible_topics_of(file) {
+            let name = name_of(group, &topic);
+            let Some(mut entry) = self.kafka_beginnings.remove(name) else { continue };
+            self.forget_offsets_left(&mut entry.value, file, is_reset);
+            self.kafka_beginnings.insert(name, entry);
         }
     }
 
@@ -156,7 +181,7 @@ impl Catalog {
             if partitions.iter().any(|it| self.has_offset(group, *it)) {
                 partitions.retain(|it| *it == file || entry.value.partitions.contains(it));
                 entry.value.partitions = partitions;
-                self.forget_offset_left(&mut entry.value, file);
+                self.forget_offsets_left(&mut entry.value, file, true);
                 self.kafka_beginnings.insert(name, entry);
             }
         }
@@ -185,7 +210,7 @@ impl Catalog {
             if partitions.iter().any(|it| !is_noted(it) || self.has_offset(group, *it)) {
                 partitions.retain(is_noted);
                 entry.value.partitions = partitions;
-                self.forget_offset_left(&mut entry.value, file);
+                self.forget_offsets_left(&mut entry.value, file, true);
                 self.kafka_beginnings.insert(name, entry);
             }
         }
@@ -217,7 +242,7 @@ impl Catalog {
     }
 
     /// A file that is named by a number is a topic or a partition of one, depending on the gateway's root.
-    fn possible_topics_of(&self, file: FileId) -> Vec<(FilePath, FileId)> {
+    pub(super) fn possible_topics_of(&self, file: FileId) -> Vec<(FilePath, FileId)> {
         let path = self.path_of(file).parse().ok().filter(|path| self.resolve(path) == Ok(file));
         let numbered =
             path.as_ref().and_then(FilePath::split_last).filter(|(_, name)| name.parse::<u32>().is_ok());

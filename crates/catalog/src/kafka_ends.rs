@@ -5,6 +5,7 @@
 
 use consensus::{BadPart, PartId};
 use imbl::{OrdMap, OrdSet};
+use protocol::level::Feature;
 use protocol::messages::topics::{EarlierEnd, EarlierOffsets};
 use protocol::{FileId, RecordNumber, Version};
 use serde::{Deserialize, Serialize};
@@ -60,8 +61,13 @@ impl Past {
             Some(_) => EarlierEnd::Unsettled,
             None => self.end.map_or(EarlierEnd::Unknown, EarlierEnd::At),
         };
-        let was_moved = self.unsettled.map_or(self.was_moved, |it| !it.is_removed);
+        let was_moved = self.was_moved || self.unsettled.is_some_and(|it| !it.is_removed);
         EarlierOffsets { end, was_moved, start: self.present.map(|it| it.start) }
+    }
+
+    /// Below level 4 a removal hides an earlier move, even if the removed file was empty.
+    fn hiding_moves(self) -> Self {
+        Self { was_moved: self.was_moved && !self.unsettled.is_some_and(|it| it.is_removed), ..self }
     }
 
     fn end_tenure(self, tenure: EndedTenure) -> Self {
@@ -76,7 +82,7 @@ impl Past {
         let is_empty = next == Some(RecordNumber(0));
         Self {
             end: self.end.filter(|_| is_empty).or(next.map(|next| base.saturating_add(next.0))),
-            was_moved: !is_removed && (self.was_moved || !is_empty),
+            was_moved: if is_empty { self.was_moved } else { !is_removed },
             unsettled: None,
             ..self
         }
@@ -136,15 +142,24 @@ impl Catalog {
         let Some((name, range)) = self.kafka_offsets.latest_range_of(file) else { return };
         let through = self.file(file).expect("only files have ranges").version;
         let past = self.kafka_ends.get(name);
-        let ended = past.end_tenure(EndedTenure { file, base: range.base, through, is_removed });
+        let ended =
+            self.at_level(past).end_tenure(EndedTenure { file, base: range.base, through, is_removed });
         // The count of lost entries goes with the name's used offsets, so it outlasts the tenure.
         let present = past.present.map(|it| Arrival { is_ambiguous: false, ..it });
         self.kafka_ends.set(name, Past { present, ..ended });
+        self.hand_over_leases_of(file);
+        self.note_settled_ends_of(file);
+    }
+
+    pub(super) fn hand_over_leases_of(&mut self, file: FileId) {
         let active = self.leases_of(file).filter(|grant| grant.stage == Stage::Active);
         for lease in Vec::from_iter(active.map(|grant| grant.lease.id.version)) {
             self.hand_over(file, &[lease], 1).expect("it is active");
         }
-        self.note_settled_ends_of(file);
+    }
+
+    fn at_level(&self, past: Past) -> Past {
+        if self.has(Feature::UnreadOffsets) { past } else { past.hiding_moves() }
     }
 
     /// Ends a command by noting the ends that were waiting for the leases which it has settled.
@@ -165,7 +180,7 @@ impl Catalog {
     fn note_settled_ends_of(&mut self, file: FileId) {
         for (name, past) in self.kafka_ends.awaiting(file) {
             if past.unsettled.is_some_and(|it| self.are_leases_settled_through(file, it.through)) {
-                self.kafka_ends.set(name, past.settle(Some(self.known_live_end(file))));
+                self.kafka_ends.set(name, self.at_level(past).settle(Some(self.known_live_end(file))));
             }
         }
     }
@@ -173,7 +188,7 @@ impl Catalog {
     /// A file that is being purged takes its numbers with it.
     pub(super) fn give_up_ends_of(&mut self, file: FileId) {
         for (name, past) in self.kafka_ends.awaiting(file) {
-            self.kafka_ends.set(name, past.settle(None));
+            self.kafka_ends.set(name, self.at_level(past).settle(None));
         }
     }
 }
@@ -196,7 +211,7 @@ mod tests {
     fn only_the_last_file_with_records_gives_the_end() {
         assert_eq!(after(&[(0, Some(3), false), (100, Some(2), true)]), (EarlierEnd::At(102), false));
         assert_eq!(after(&[(0, Some(3), false), (100, Some(0), false)]), (EarlierEnd::At(3), true));
-        assert_eq!(after(&[(0, Some(3), false), (100, Some(0), true)]), (EarlierEnd::At(3), false));
+        assert_eq!(after(&[(0, Some(3), false), (100, Some(0), true)]), (EarlierEnd::At(3), true));
         assert_eq!(after(&[(0, Some(0), false), (100, Some(0), false)]), (EarlierEnd::At(0), false));
     }
 

@@ -47,6 +47,11 @@ impl Name {
         Self(self.0, Self::hashed(bytes).1)
     }
 
+    /// What a name has in common with its children.
+    pub fn family(self) -> u64 {
+        self.0
+    }
+
     pub fn children(self) -> std::ops::RangeInclusive<Self> {
         Self(self.0, 0)..=Self(self.0, u64::MAX)
     }
@@ -129,8 +134,24 @@ impl KafkaOffsets {
     }
 
     /// The file that has the name's highest range, of those that have had no other name since.
-    fn last_file_of(&self, name: Name) -> Option<FileId> {
+    pub fn last_file_of(&self, name: Name) -> Option<FileId> {
         self.tenures.range(tenures_before(name, u64::MAX)).next_back().map(|(_, _, file)| *file)
+    }
+
+    /// The file whose range under a name has this offset, and that range's base, unless the file has had another name since.
+    pub fn file_at(&self, name: Name, offset: u64) -> Option<(FileId, u64)> {
+        let &(_, base, file) =
+            self.tenures.range(tenures_before(name, offset.saturating_add(1))).next_back()?;
+        (offset < self.ranges[&file].1.end).then_some((file, base))
+    }
+
+    /// Whether the cluster has ever had a Kafka port.
+    pub fn has_served(&self) -> bool {
+        !self.used.is_empty() || !self.roots.is_empty()
+    }
+
+    pub fn has_been_used(&self, name: Name) -> bool {
+        self.used.contains_key(&name)
     }
 
     fn may_have_had_its_name_before(&self, file: FileId) -> bool {
@@ -192,7 +213,7 @@ impl KafkaOffsets {
     }
 
     /// The last file before this one to be served under its name, of those that have had no other name since.
-    fn tenure_before(&self, file: FileId) -> Option<Tenure> {
+    pub fn tenure_before(&self, file: FileId) -> Option<Tenure> {
         let (name, base, _) = self.tenure_of(file)?;
         self.tenures.range(tenures_before(name, base)).next_back().copied()
     }

@@ -14,6 +14,7 @@ impl Catalog {
     pub(super) fn finalize(&mut self, level: Level) {
         let had_numbers = self.has(Feature::Numbers);
         let had_rosters = self.has(Feature::KafkaRosters);
+        let had_unread_offsets = self.has(Feature::UnreadOffsets);
         *self.head.settings.level = level.max(self.level());
         if self.has(Feature::Numbers) && !had_numbers {
             self.begin_numbering();
@@ -26,6 +27,10 @@ impl Catalog {
         }
         if !had_rosters {
             self.begin_groups_of(protocol::FileId(0)..=self.head.last_file);
+        }
+        if self.has(Feature::UnreadOffsets) && !had_unread_offsets {
+            self.note_inferred_offsets();
+            self.carry_suspension_of_groups();
         }
     }
 

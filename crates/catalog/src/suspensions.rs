@@ -2,11 +2,12 @@
 //!
 //! The lost history may have loosened a retention rule, undeleted a file or revoked a token. So the rules, the trash and
 //! the tokens that the catalog has at that moment do nothing until an operator resumes them. Later ones work as usual.
+//! It may also have had the offsets of a Kafka group, so no group is reset by its own policy until then.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use protocol::level::Feature;
+use protocol::level::{Feature, Since};
 use protocol::messages::recovery::Suspended;
 use protocol::{FileId, Refusal, TokenId};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,7 @@ pub(super) struct Suspensions {
     /// The latest expiry among the suspended entries of the trash.
     trash_through: Option<Uptime>,
     tokens: Arc<BTreeSet<TokenId>>,
+    has_groups: Since<4, bool>,
 }
 
 impl Catalog {
@@ -36,7 +38,18 @@ impl Catalog {
                 self.recoverable().next().is_some_and(|(expires, _)| self.is_expiry_suspended(expires))
             }
             Suspended::Tokens => suspensions.tokens.iter().any(|id| self.check_not_ended(*id).is_ok()),
+            Suspended::Groups(_) => self.are_groups_suspended() && self.kafka_offsets.has_served(),
         })
+    }
+
+    /// Level 3 has no room for this, so there it lasts as long as the suspension of retention.
+    pub(super) fn are_groups_suspended(&self) -> bool {
+        let suspensions = self.suspensions();
+        if self.has(Feature::UnreadOffsets) { *suspensions.has_groups } else { suspensions.has_retention }
+    }
+
+    pub(super) fn carry_suspension_of_groups(&mut self) {
+        *self.head.lost_history.suspensions.has_groups = self.suspensions().has_retention;
     }
 
     pub fn is_retention_suspended(&self, file: FileId) -> bool {
@@ -72,6 +85,7 @@ impl Catalog {
             has_retention: true,
             trash_through: self.recoverable().last().map(|(expires, _)| expires),
             tokens: Arc::new(self.tokens().map(|token| token.id).collect()),
+            has_groups: self.has(Feature::UnreadOffsets).into(),
         };
         self.discard_signing_key();
     }
@@ -82,6 +96,7 @@ impl Catalog {
             Suspended::Retention => suspensions.has_retention = false,
             Suspended::Trash => suspensions.trash_through = None,
             Suspended::Tokens => suspensions.tokens = Arc::default(),
+            Suspended::Groups(_) => *suspensions.has_groups = false,
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use consensus::{BadPart, PartId};
 use imbl::OrdMap;
 use protocol::messages::time_leads::{FREE_LEAD, LeadPermit, TimeLead};
-use protocol::{ChunkIndex, FileId, RecordNumber, Refusal, TimeOfDay, Version};
+use protocol::{ChunkIndex, FileId, LeaseId, RecordNumber, Refusal, TimeOfDay, Version};
 
 use super::Catalog;
 use super::parts::{Diff, PartBytes, Parts, Table, restore_entry};
@@ -67,7 +67,17 @@ impl Catalog {
                 leads.push(TimeLead { lead: lead.saturating_add(step), from, latest });
             }
         }
+        leads.extend(self.end_of_old_records(file).map(TimeLead::unknown_below));
         leads
+    }
+
+    /// A number above those of all the records from before level 3, if the file has any. Windows came with the same level.
+    fn end_of_old_records(&self, file: FileId) -> Option<RecordNumber> {
+        let is_old = |version| self.predates_windows(LeaseId { file, version });
+        let rows = self.untrimmed_rows(file, ChunkIndex(0)).take_while(|row| is_old(row.lease));
+        let ends = rows.filter(|row| row.digest().records > 0).map(|row| self.number_after_chunk(file, &row));
+        let unsealed = self.leases_of(file).filter(|it| is_old(it.lease.id.version)).map(|_| None);
+        ends.chain(unsealed).map(|end| end.unwrap_or(RecordNumber(u64::MAX))).max()
     }
 
     /// Whether this permit may be given with nothing more logged.

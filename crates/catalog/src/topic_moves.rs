@@ -97,7 +97,13 @@ impl Catalog {
         ))
     }
 
-    /// The places of the groups whose files a rename is about to take (K7).
+    /// The partitions that a rename is about to take from their names.
+    pub(super) fn partitions_taken_by(&self, node: FileId, replaced: Option<FileId>) -> BTreeSet<FileId> {
+        let replaced = replaced.filter(|old| self.is_serving_name(*old));
+        self.partitions_within(node).into_iter().chain(replaced).collect()
+    }
+
+    /// The places of the groups in those (K7), at level 3.
     pub(super) fn offsets_left_by(&self, node: FileId, replaced: Option<FileId>) -> Vec<OffsetLeft> {
         let replaced = replaced.filter(|old| self.is_serving_name(*old));
         let files = self.partitions_within(node).into_iter().chain(replaced);

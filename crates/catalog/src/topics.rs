@@ -5,6 +5,7 @@ use protocol::messages::width::WidthLimits;
 use protocol::{FileId, FilePath, Refusal};
 
 use super::Catalog;
+use super::namespace::NodeLocation;
 use super::path_limits::PathSize;
 use super::quotas::units_for;
 use super::revisions::Setting;
@@ -18,6 +19,24 @@ impl Catalog {
         let partition =
             |index: u32| self.child(node, &index.to_string()).filter(|id| self.file(*id).is_some());
         (0..PARTITIONS_MAX).map_while(partition).collect()
+    }
+
+    /// Refuses a topic that has a numbered file beyond its partitions, since no client would get that one's records.
+    pub fn check_no_partition_is_hidden(&self, path: &FilePath, node: FileId) -> Result<(), Refusal> {
+        let count = self.partitions_of(node).len();
+        let number_of = |id| match &self.node(id)?.location {
+            NodeLocation::In { name, .. } => name.parse::<u64>().ok().filter(|it| it.to_string() == **name),
+            _ => None,
+        };
+        let files = self.children(node, None).take_while(|_| count > 0).filter(|id| self.file(*id).is_some());
+        let Some(hidden) = files.filter_map(number_of).find(|it| *it >= count as u64) else { return Ok(()) };
+        let (cause, remedy) = match hidden < PARTITIONS_MAX.into() {
+            true => (format!("it lacks the file {count}"), "make the missing files, or move"),
+            false => (format!("a topic has at most {PARTITIONS_MAX} partitions"), "move"),
+        };
+        Err(Refusal::Invalid(format!(
+            "{path} is no Kafka topic, since its file {hidden} would be hidden: {cause}; {remedy} the higher ones away"
+        )))
     }
 
     pub(super) fn create_topic(&mut self, request: &CreateTopic) -> Result<(), Refusal> {

@@ -54,6 +54,7 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
             session,
             peer,
             connection: runtime::random(),
+            connected_at: runtime::now(),
             version: 0,
             client_id: StrBytes::new(),
             feeds: Arc::default(),

@@ -13,6 +13,7 @@ mod metadata;
 mod port;
 mod produce;
 mod reach;
+mod recent;
 mod registry;
 mod sasl;
 mod session;
@@ -94,6 +95,8 @@ pub struct Broker {
     sessions: Sessions,
     groups: groups::Groups,
     claims: groups::Claims,
+    /// The fetches that have been refused once, for a loss that lies ahead of them.
+    warned: parking_lot::Mutex<recent::Recent<()>>,
     producers: produce::Producers,
     /// Half of the memory is for requests, and half for replies and what is read for them. So no consumer holds a producer up.
     memory: Arc<MemoryBudget>,
@@ -119,6 +122,7 @@ pub struct Context {
     pub peer: IpAddr,
     /// A random id of the connection.
     pub connection: u64,
+    connected_at: runtime::Instant,
     /// The gateway's latest tenure in the registry when the connection was made.
     connected_in_tenure: u64,
     /// The version of the request, and so of its response.

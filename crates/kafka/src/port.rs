@@ -41,6 +41,7 @@ impl Port {
             sessions: Sessions::new(&options),
             groups: Default::default(),
             claims: Default::default(),
+            warned: Default::default(),
             producers: Default::default(),
             memory: MemoryBudget::new(options.config.memory_bytes / 2),
             fetch_memory: crate::fetch::FetchMemory::new(options.config.memory_bytes / 2),

@@ -22,7 +22,9 @@ use protocol::{FileId, FilePath};
 use runtime::{Instant, Task};
 
 use crate::errors;
+use crate::fetch::old_times::OldTimes;
 use crate::produce::BatchRules;
+use crate::recent::Recent;
 
 /// Kafka's limit.
 const NAME_BYTES_MAX: usize = 249;
@@ -100,6 +102,7 @@ pub struct Topics {
     cache: Mutex<Cache>,
     /// The cluster is known to have reached this.
     level: Mutex<Level>,
+    pub old_times: Mutex<Recent<OldTimes>>,
 }
 
 struct Cache {
@@ -121,7 +124,7 @@ struct LookUp {
 impl Topics {
     pub fn new(client: Client, root: FilePath) -> Self {
         let cache = Mutex::new(Cache { topics: BTreeMap::new(), swept: runtime::now() });
-        Self { client, root, cache, level: Mutex::default() }
+        Self { client, root, cache, level: Mutex::default(), old_times: Mutex::default() }
     }
 
     pub async fn partition(&self, name: &str, index: i32) -> Result<Partition, ResponseError> {
@@ -184,7 +187,7 @@ impl Topics {
     pub async fn uncached(&self, name: &str) -> Found {
         let path = self.path_of(name)?;
         self.require_finalized().await?;
-        look_up(self.client.clone(), path).await.map_err(|error| errors::for_topic(&error))
+        look_up(self.client.clone(), path).await.map_err(for_look_up)
     }
 
     /// The topic as it was a second ago at most, unless the leader is slow to answer. That it is missing is never cached.
@@ -227,8 +230,7 @@ impl Topics {
 
     fn begin(&self, name: &str, age_max: Duration) -> Result<LookUp, ResponseError> {
         let path = self.path_of(name)?;
-        let begin =
-            || look_up(self.client.clone(), path).map(|it| it.map_err(|error| errors::for_topic(&error)));
+        let begin = || look_up(self.client.clone(), path).map(|it| it.map_err(for_look_up));
         Ok(self.cache.lock().look_up(name, age_max, || Task::spawn(begin())))
     }
 
@@ -341,6 +343,13 @@ async fn look_up(client: Client, path: FilePath) -> Result<Arc<Topic>, Error> {
     };
     let partitions = partitions.into_iter().enumerate().map(partition).collect::<Result<_, Error>>()?;
     Ok(Arc::new(Topic { path, node, partitions, configs: configs.0 }))
+}
+
+/// The replies that name topics have no room for a message.
+fn for_look_up(error: Error) -> ResponseError {
+    let Error::Invalid(cause) = error else { return errors::for_topic(&error) };
+    tracing::warn!(%cause, "a Kafka client is refused a topic");
+    ResponseError::InvalidTopicException
 }
 
 impl Cache {

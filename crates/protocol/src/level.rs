@@ -401,6 +401,10 @@ pub enum Feature {
     /// A numbered batch's retry finds its file though its path has none (S23).
     #[error("retries to a path that has no file")]
     BatchFiles,
+
+    /// A group's note has every offset that a move has left behind, and a consumer shows that a seek has moved it (K7).
+    #[error("stopping every group that a move leaves behind")]
+    UnreadOffsets,
 }
 
 impl Feature {
@@ -483,6 +487,7 @@ impl Feature {
             | Self::ProducerIdBlocks => Level(3),
 
             Self::SetConsumers | Self::Fences | Self::BatchFiles => Level(4),
+            Self::UnreadOffsets => Level(4),
         }
     }
 }

@@ -30,7 +30,12 @@ pub(crate) const LATEST: i64 = -1;
 
 /// This client speaks version 4 of each call that has one. Gateways serve DeleteGroups only up to version 2.
 fn version<R: Request>() -> i16 {
-    R::VERSIONS.max.min(if R::KEY == DeleteGroupsRequest::KEY { 2 } else { 4 })
+    R::VERSIONS.max.min(match R::KEY {
+        DeleteGroupsRequest::KEY => 2,
+        // It is the first with static members.
+        kafka_protocol::messages::JoinGroupRequest::KEY => 5,
+        _ => 4,
+    })
 }
 
 impl Cluster {

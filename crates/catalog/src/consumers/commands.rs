@@ -44,6 +44,7 @@ impl Catalog {
             owner: consumer.owner.filter(|_| self.has(Feature::OwnedConsumers)).into(),
             is_with_members: (*consumer.members_epoch == Some(consumer.place.epoch())).into(),
             given_from: (*consumer.given_from).into(),
+            was_sought: (*consumer.was_sought).into(),
         }))
     }
 
@@ -113,6 +114,7 @@ impl Catalog {
             })?;
             self.begin_group(name, file, owner);
         }
+        self.note_placing(file, name, change);
         Ok(Answer::Consumer(Added, self.consumer(file, name)?))
     }
 
@@ -135,6 +137,7 @@ impl Catalog {
             metadata: String::new(),
             members_epoch: None.into(),
             given_from: None.into(),
+            was_sought: false.into(),
             committed: self.no_committed_records().into(),
         };
         self.ledgers.names.resize(consumer.owner, 0, consumer.quota_units());

@@ -3,7 +3,9 @@
 use std::ops::RangeInclusive;
 
 use protocol::level::Feature;
-use protocol::messages::consumers::{ConsumerId, ConsumerName, KnownTrim, Superseded};
+use protocol::messages::consumers::{
+    ConsumerChange, ConsumerEpoch, ConsumerId, ConsumerName, KnownTrim, Superseded,
+};
 use protocol::{Access, FileId, RecordNumber, Refusal, Rights, TokenId};
 
 use super::table::{Consumer, Key, Runners};
@@ -58,6 +60,37 @@ impl Catalog {
                 Runners::Any => self.begin_possible_group(&consumer.name, file, consumer.owner),
                 _ => self.begin_group(&consumer.name, file, consumer.owner),
             }
+        }
+    }
+
+    /// Makes again the notes that a full table has dropped.
+    pub(crate) fn begin_forgotten_groups_of(&mut self, file: FileId) {
+        for (_, consumer) in self.consumers.clone().of_file(file) {
+            self.begin_possible_group(&consumer.name, file, consumer.owner);
+        }
+    }
+
+    /// It answers for a file that has been removed too.
+    pub(crate) fn place_and_epoch(
+        &self,
+        file: FileId,
+        name: &ConsumerName,
+    ) -> Option<(RecordNumber, ConsumerEpoch)> {
+        self.consumers.find(file, name).map(|(_, it)| (it.place.lowest_unfinished(), it.place.epoch()))
+    }
+
+    /// Notes who has set a consumer's place, for its Kafka group. A seek that makes a consumer ends by opening it with no place.
+    pub(super) fn note_placing(&mut self, file: FileId, name: &ConsumerName, change: ConsumerChange) {
+        let (is_seek, is_reset) = match change {
+            ConsumerChange::Seek(_) | ConsumerChange::OpenForGroup { place: None, has_members: false } => {
+                (true, true)
+            }
+            ConsumerChange::OpenForGroup { has_members, .. } => (false, !has_members),
+            _ => return,
+        };
+        if let Some((key, _)) = self.consumers.find(file, name).filter(|_| self.has(Feature::UnreadOffsets)) {
+            *self.consumers.get_mut(key).expect("it was just found").was_sought = is_seek;
+            self.handle_group_placed(name, file, is_reset);
         }
     }
 

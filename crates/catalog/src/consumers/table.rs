@@ -36,6 +36,8 @@ pub(super) struct Consumer {
     pub given_from: Since<2, Option<Option<protocol::TokenId>>>,
     /// `None` if some commit didn't say which records it had.
     pub committed: Since<2, Option<CommittedRecords>>,
+    /// A seek has moved it, and no Kafka group has taken it up since.
+    pub was_sought: Since<4, bool>,
 }
 
 /// Which of the tokens that may read a file may run one of its consumers. A token with `admin` always may.

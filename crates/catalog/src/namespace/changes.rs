@@ -96,9 +96,13 @@ impl Catalog {
         let mut leaving = Vec::new();
         if self.has(Feature::EndedTopics) {
             self.check_rename_ends_no_topic(rename, |_| false)?;
-            leaving = self.offsets_left_by(moving, old);
         }
         old.map_or(Ok(()), |old| self.check_may_trash(old, to))?;
+        if self.has(Feature::UnreadOffsets) {
+            self.leave_offsets_in(self.partitions_taken_by(moving, old), moving);
+        } else if self.has(Feature::EndedTopics) {
+            leaving = self.offsets_left_by(moving, old);
+        }
         self.remember_move(moving, from, directory, old.map(|old| (old, to)));
         old.inspect(|old| self.move_to_trash(*old, to));
         self.note_offsets_left(leaving);

@@ -39,7 +39,7 @@ fn describe_unreported(catalog: &Catalog) -> Option<String> {
 }
 
 /// What `status` says of something that an accepted loss has suspended.
-pub(super) fn describe_suspended(what: Suspended) -> String {
+pub(super) fn describe_suspended(what: Suspended, level: protocol::level::Level) -> String {
     let (effect, lost_change, review) = match what {
         Suspended::Retention => {
             ("retention rules drop nothing", "changed them", "check each with `tallyfs retention PATH`")
@@ -48,6 +48,13 @@ pub(super) fn describe_suspended(what: Suspended) -> String {
             ("entries of the trash don't expire", "undeleted them", "check `tallyfs trash list`")
         }
         Suspended::Tokens => ("tokens are refused", "revoked them", "check `tallyfs token list`"),
+        Suspended::Groups(_) => {
+            return format!(
+                "a Kafka group with no offset reads each partition from its start, since the history that was lost may have \
+                 had its offsets; run each older group or set its offsets, and then run `tallyfs accept-loss --resume {}`",
+                what.resumed_by(level)
+            );
+        }
     };
     format!(
         "the older {effect}, since the history that was lost may have {lost_change}; {review}, make any such change again, \

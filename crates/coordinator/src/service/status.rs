@@ -128,7 +128,7 @@ impl Leader {
         alarms.add_late_replicas(catalog, registry);
         alarms.outages.extend(self.judging.alarms(catalog));
         alarms.add_quotas(catalog);
-        alarms.warnings.extend(catalog.suspended().map(describe_suspended));
+        alarms.warnings.extend(catalog.suspended().map(|what| describe_suspended(what, catalog.level())));
         alarms.add_chunks(replication);
         alarms.add_racks(catalog, replication);
         alarms.add_servers(catalog, registry, now, runtime::wall_time());

@@ -9,8 +9,8 @@ use protocol::level::{Added, Feature};
 use protocol::messages::LONG_POLL;
 use protocol::messages::kafka_rosters::{FoundRoster, GetRoster, SaveRoster};
 use protocol::messages::topics::{
-    AddPartitions, CreateTopic, ForgetGroup, GatewayList, GetOffsetLeft, IsNewToGroup, OpenTopic,
-    OpenedTopic, RegisterGateway,
+    AddPartitions, CreateTopic, ForgetGroup, GatewayList, GetGroupOffset, GetOffsetLeft, GroupOffset,
+    IsNewToGroup, OpenTopic, OpenedTopic, RegisterGateway,
 };
 use protocol::{Addr, FileId, FilePath, LeaseId, Nonce, Refusal, TokenId};
 use runtime::Instant;
@@ -158,7 +158,11 @@ impl Leader {
     }
 
     pub async fn is_new_to_group(self: Arc<Self>, request: IsNewToGroup) -> Result<bool, Refusal> {
-        Ok(self.read(|catalog| catalog.is_new_to_group(&request)))
+        Ok(self.read(|catalog| catalog.is_owed_start(&request.group, &request.topic, request.partition)))
+    }
+
+    pub async fn get_group_offset(self: Arc<Self>, request: GetGroupOffset) -> Result<GroupOffset, Refusal> {
+        self.read(|catalog| catalog.group_offset(&request.group, &request.topic, request.index))
     }
 
     pub async fn get_offset_left(self: Arc<Self>, request: GetOffsetLeft) -> Result<Option<u64>, Refusal> {
@@ -179,8 +183,9 @@ impl Leader {
     ) -> Result<OpenedTopic, Refusal> {
         loop {
             let (node, files, configs) = self.read(|catalog| {
-                let topic = |node| (node, catalog.offsets_of_topic(&path, node), catalog.kafka_configs(node));
-                catalog.resolve(&path).map(topic)
+                let node = catalog.resolve(&path)?;
+                catalog.check_no_partition_is_hidden(&path, node)?;
+                Ok::<_, Refusal>((node, catalog.offsets_of_topic(&path, node), catalog.kafka_configs(node)))
             })?;
             match files {
                 None => _ = self.propose(Command::AssignOffsets(Added, path.clone())).await?,

@@ -12,6 +12,7 @@ use protocol::RecordNumber;
 use super::filling::Source;
 use super::live_end::live_end_among;
 use super::log_start::log_start_among;
+use super::losses::Warning;
 use super::window::{Signals, View, Window};
 use crate::errors::for_topic;
 
@@ -71,20 +72,24 @@ pub struct Tracker {
 }
 
 impl Tracker {
-    pub async fn run(self: Arc<Self>, from: RecordNumber) {
-        let finding = Box::pin(self.find_start(from));
+    pub async fn run(self: Arc<Self>, from: RecordNumber, warning: Warning) {
+        let finding = Box::pin(self.find_start(from, warning));
         let Err(error) = futures::future::try_join(finding, self.track_end(from)).await;
         let error = Box::pin(self.source.unless_moved(error)).await;
         self.update(|ends| ends.failure = Some(error));
     }
 
-    async fn find_start(&self, from: RecordNumber) -> Result<(), ResponseError> {
+    async fn find_start(&self, from: RecordNumber, warning: Warning) -> Result<(), ResponseError> {
         let Source { client, partition, .. } = &*self.source;
         let numbers =
             client.catalog_numbers_of(partition.opened.clone()).await.map_err(|it| for_topic(&it))?;
         let start = log_start_among(client, &partition.opened, numbers).await.map_err(|it| for_topic(&it))?;
         if from < start.min(numbers.trimmed_below) {
             return Err(ResponseError::OffsetOutOfRange);
+        }
+        // A consumer that has caught up has passed every loss.
+        if from < numbers.next {
+            warning.give_if_a_loss_is_hidden(client, partition, from).await?;
         }
         self.update(|ends| {
             ends.start = Some(start);

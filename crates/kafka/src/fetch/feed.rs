@@ -14,6 +14,7 @@ use super::READ_WAIT;
 use super::batch::{Batch, Recipient};
 use super::ends::{Ends, Tracker};
 use super::filling::{Backlog, Source};
+use super::losses::Warning;
 use super::window::{Phase, READY_BYTES_MAX, Seat, Signals, Tail, View, Window};
 use crate::Context;
 use crate::topics::{Binding, Partition};
@@ -94,7 +95,7 @@ impl Feed {
             ends: Mutex::new(Ends::at(from)),
         });
         Self {
-            _tracking: Task::spawn(tracker.clone().run(from)),
+            _tracking: Task::spawn(tracker.clone().run(from, Warning::new(context))),
             tracker,
             tail,
             seat: None,

@@ -13,6 +13,7 @@ pub mod log_start;
 mod losses;
 mod memory;
 pub mod offsets;
+pub mod old_times;
 mod places;
 mod response;
 mod stops;

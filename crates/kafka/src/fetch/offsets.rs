@@ -217,13 +217,16 @@ async fn first_that_may_lead_to(
     time: Duration,
 ) -> Result<RecordNumber, Error> {
     let mut first = RecordNumber(u64::MAX);
-    if !session.topics.look_up_feature(Feature::TimeLeads).await? {
-        return Ok(first);
-    }
-    let client = &session.client;
-    let leads = client.call(&ListTimeLeads { added: Added, file: partition.opened.file }).await?;
+    let leads = match session.topics.look_up_feature(Feature::TimeLeads).await? {
+        true => session.client.call(&ListTimeLeads { added: Added, file: partition.opened.file }).await?,
+        false => vec![TimeLead::unknown_below(RecordNumber(u64::MAX))],
+    };
     let time_us = u64::try_from(time.as_micros()).unwrap_or(u64::MAX);
-    for TimeLead { lead, from, latest } in leads {
+    for logged in leads {
+        let TimeLead { lead, from, latest } = match logged.end_of_unknown() {
+            Some(end) => Box::pin(super::old_times::lead_below(session, partition, end)).await?,
+            None => logged,
+        };
         if time_us <= latest.0 {
             first =
                 first.min(first_stamped_near(session, partition, time.saturating_sub(lead)).await?.max(from));
@@ -245,7 +248,7 @@ async fn first_to_read(
     Ok(if is_small { start } else { start.max(from) })
 }
 
-async fn lenient_reader(
+pub(super) async fn lenient_reader(
     client: &Client,
     Partition { path, opened, .. }: &Partition,
     from: RecordNumber,
@@ -286,7 +289,7 @@ async fn search_stored(
 }
 
 /// The times that its producer gave, if it did.
-fn times_of(frame: &StoredFrame) -> Option<pack::Times> {
+pub(super) fn times_of(frame: &StoredFrame) -> Option<pack::Times> {
     frame.pack.and_then(|_| pack::split_payload(&frame.payload)?.0)
 }
 

@@ -98,6 +98,7 @@ pub async fn describe(context: Context, mut request: DescribeGroupsRequest) -> D
 }
 
 async fn describe_group(group: &GroupRef<'_>, view: View) -> Result<DescribedGroup, ResponseError> {
+    group.handle_described();
     if let Some(described) = with_members(group, view, write_group) {
         return Ok(described);
     }
@@ -159,11 +160,11 @@ async fn delete_group(group: &GroupRef<'_>, view: View) -> Result<(), ResponseEr
         if error == ResponseError::GroupSubscribedToTopic { ResponseError::NonEmptyGroup } else { error }
     };
     for offset in &offsets {
-        group.read_unused(&offset.topic, offset.file).await.map_err(for_group)?;
+        group.read_unused(offset).await.map_err(for_group)?;
     }
     for offset in offsets {
         check_empty()?;
-        group.delete_offset(&offset.topic, offset.file).await.map_err(for_group)?;
+        group.delete_stored(&offset).await.map_err(for_group)?;
     }
     group.forget_topics().await?;
     group.context.broker.groups.lock().remove(&group.key);

@@ -112,7 +112,8 @@ pub async fn sync(context: Context, request: SyncGroupRequest) -> SyncGroupRespo
     }
 }
 
-/// Makes a request of a group, and waits for the answer. No member gets an assignment that the next gateway wouldn't know (K6).
+/// Makes a request of a group, and waits for the answer. No member gets an assignment, or a stable group's id, that the
+/// next gateway wouldn't know (K6).
 async fn ask(
     context: &Context,
     name: &str,
@@ -123,7 +124,7 @@ async fn ask(
     let asking = async {
         let group = GroupRef::open_as(context, name, member).await?;
         let answer = group.update(growth, request)?.await.or(Err(ResponseError::NotCoordinator))?;
-        if matches!(answer, Answer::Assigned { .. }) {
+        if matches!(answer, Answer::Assigned { .. } | Answer::Joined(_)) {
             group.until_saved().await?;
         }
         Ok(answer)
@@ -142,9 +143,11 @@ pub async fn heartbeat(context: Context, request: HeartbeatRequest) -> Heartbeat
         instance: request.group_instance_id.as_deref(),
         generation: request.generation_id,
     };
-    let outcome = GroupRef::open_as(&context, &request.group_id, from.member)
-        .await
-        .and_then(|it| it.update_existing(|group| group.membership.handle_heartbeat(runtime::now(), from)));
+    let outcome = GroupRef::open_as(&context, &request.group_id, from.member).await.and_then(|group| {
+        group.update_existing(|group| group.membership.handle_heartbeat(runtime::now(), from))?;
+        group.watch();
+        Ok(())
+    });
     HeartbeatResponse::default().with_error_code(error_code(&outcome))
 }
 

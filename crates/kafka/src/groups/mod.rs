@@ -4,12 +4,15 @@
 mod admin;
 mod claims;
 mod joining;
-mod known_offsets;
 mod membership;
 mod offset_requests;
 mod offsets;
+mod places;
+mod seeks;
+mod slots;
 mod store;
 mod table;
+mod watch;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};

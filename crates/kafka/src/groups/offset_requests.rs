@@ -1,6 +1,7 @@
 //! OffsetCommit, OffsetFetch and OffsetDelete, which do the same thing to each of many partitions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -22,16 +23,17 @@ use kafka_protocol::messages::{
 use protocol::messages::consumers::METADATA_BYTES_MAX;
 
 use super::membership::Identity;
-use super::offsets::{for_coordinator, list_offsets};
+use super::offsets::{Commit, for_coordinator, list_offsets};
+use super::places::Named;
 use super::{GroupRef, TIMER_INTERVAL, check_connection, error_code};
 use crate::Context;
 use crate::api::{Call, Hangup, Reply};
 use crate::fetch::earlier;
 use crate::fetch::offsets::{EARLIEST, start_of};
-use crate::topics::{Binding, Partition};
+use crate::topics::{Binding, LOOK_UPS_MAX, Topic};
 
 /// How many partitions of one request are with the leader at once. Commits that wait together share a log entry.
-const PARTITIONS_AT_ONCE: usize = 32;
+pub const PARTITIONS_AT_ONCE: usize = 32;
 /// How long a commit waits for an earlier file's end to be known. Some clients retry a commit only twice.
 const EARLIER_END_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -55,6 +57,18 @@ async fn for_each_partition<P, F: Future>(
         outcomes[nth].1.push(outcome);
     }
     outcomes
+}
+
+type Found = Result<Arc<Topic>, ResponseError>;
+
+/// The topics as they are now. A cached one may have ended, and its group's offset would then be taken for the next one's.
+async fn look_up_topics<P>(context: &Context, topics: &ByTopic<P>) -> BTreeMap<TopicName, Found> {
+    let names = BTreeSet::from_iter(topics.iter().map(|(name, _)| name.clone()));
+    let look_up = |name: TopicName| async move {
+        let topic = context.session.topics.uncached(&name).await.map_err(for_coordinator);
+        (name, topic)
+    };
+    stream::iter(names).map(look_up).buffered(LOOK_UPS_MAX).collect().await
 }
 
 async fn unless_moved<T>(
@@ -116,7 +130,7 @@ async fn commit(
         runtime::sleep(TIMER_INTERVAL).await;
         found = find().await.map_err(for_coordinator)?;
     }
-    let file = found.opened.file;
+    let at = Named { topic, index: partition.partition_index, partition: &found };
     let committing = async {
         let place = match found.offsets.number_at(offset) {
             None if offset >= 0 => {
@@ -129,10 +143,11 @@ async fn commit(
             // Kafka stores any other negative offset, and clients read it back as none.
             place => place,
         };
-        match group.commit_offset(from, topic, file, place, metadata).await {
-            // If that was a fence, a member now learns that it is unknown, and anybody else opens the consumer again.
+        let commit = Commit { from, offset, place, metadata };
+        match group.commit_offset(at, commit).await {
+            // If that was a fence, a member now learns that it is unknown, and anybody else looks at the consumer again.
             Err(ResponseError::CoordinatorLoadInProgress | ResponseError::UnknownMemberId) => {
-                group.commit_offset(from, topic, file, place, metadata).await
+                group.commit_offset(at, commit).await
             }
             outcome => outcome,
         }
@@ -150,9 +165,12 @@ pub async fn fetch_offsets(context: Context, request: OffsetFetchRequest) -> Off
         },
     };
     let group = &group.as_ref().map_err(|error| *error).and_then(|group| Ok((group, group.topics()?)));
+    let found = &if group.is_ok() { look_up_topics(&context, &topics).await } else { BTreeMap::new() };
     let topics = for_each_partition(topics, |topic, index| async move {
         match group {
-            Ok((group, followed)) => (index, fetch(group, &topic, index, followed.contains(&topic.0)).await),
+            Ok((group, followed)) => {
+                (index, fetch(group, &topic, &found[&topic], index, followed.contains(&topic.0)).await)
+            }
             Err(error) => (index, Err(*error)),
         }
     });
@@ -182,43 +200,35 @@ async fn committed_partitions(
     Ok(topics.into_iter().collect())
 }
 
-/// The committed offset, and its metadata.
+/// The committed offset, and its metadata. No error stands for none, on which a client could skip to the end.
 async fn fetch(
     group: &GroupRef<'_>,
     topic: &str,
-    partition: i32,
+    found: &Found,
+    index: i32,
     is_followed: bool,
 ) -> Result<Option<(i64, String)>, ResponseError> {
-    let fetch_in = async |found: Partition| {
-        let file = found.opened.file;
-        let state = match is_followed {
-            true => group.fetch_offset(topic, file).await?,
-            false => group.read(file).await?,
-        };
-        let Some(state) = state else {
-            if let Some(offset) = group.offset_left_behind(topic, partition, &found).await? {
-                // Some clients never fetch from an offset below the log's start, and reset their member in silence.
-                if is_followed {
-                    let place =
-                        earlier::place_of(group.context, &found, offset, ResponseError::PolicyViolation);
-                    place.await.map_err(for_coordinator)?;
-                }
-                return Ok(Some((offset, String::new())));
-            }
-            let start = group.begin(topic, found.opened, is_followed).await?;
-            return Ok(start.map(|it| (found.offsets.offset_of(it), String::new())));
-        };
-        let place = group.place_in_log(found.opened, &state).await?;
-        Ok(Some((found.offsets.offset_of(place), state.metadata)))
+    let partition = match found {
+        Ok(found) => found.partition(index),
+        Err(ResponseError::UnknownTopicOrPartition) => None,
+        Err(_) if group.context.session.topics.path_of(topic).is_err() => None,
+        Err(error) => return Err(*error),
     };
-    let outcome = match group.context.session.topics.partition(topic, partition).await {
-        Ok(found) => {
-            unless_moved(group.context, &found.binding(topic, partition), fetch_in(found).await).await
-        }
-        Err(error) => Err(for_coordinator(error)),
+    let Some(partition) = &partition else {
+        // Such a group is owed the partition's start, which isn't known until there is a partition.
+        return if group.has_run_in(topic).await? {
+            Err(ResponseError::CoordinatorLoadInProgress)
+        } else {
+            Ok(None)
+        };
     };
-    match outcome {
-        Err(ResponseError::UnknownTopicOrPartition | ResponseError::InvalidTopicException) => Ok(None),
+    let at = Named { topic, index, partition };
+    let outcome = match is_followed {
+        true => group.fetch_for_members(at).await,
+        false => group.fetch_for_outsider(at).await,
+    };
+    match unless_moved(group.context, &partition.binding(topic, index), outcome).await {
+        Err(ResponseError::UnknownTopicOrPartition) => Err(ResponseError::CoordinatorLoadInProgress),
         outcome => outcome,
     }
 }
@@ -246,14 +256,15 @@ pub async fn delete_offsets(context: Context, request: OffsetDeleteRequest) -> O
         .into_iter()
         .map(|it| (it.name, it.partitions.iter().map(|it| it.partition_index).collect()))
         .collect();
+    let found = &look_up_topics(&context, &topics).await;
     let topics = for_each_partition(topics, |topic, index| async move {
-        let outcome = match group.context.session.topics.partition(&topic, index).await {
-            Ok(found) => {
-                let deleted = group.delete_offset(&topic, found.opened.file).await;
-                unless_moved(group.context, &found.binding(&topic, index), deleted).await
-            }
-            Err(error) => Err(for_coordinator(error)),
+        let deleting = async {
+            let partition =
+                &found[&topic].clone()?.partition(index).ok_or(ResponseError::UnknownTopicOrPartition)?;
+            let deleted = group.delete_offset(Named { topic: &topic, index, partition }).await;
+            unless_moved(group.context, &partition.binding(&topic, index), deleted).await
         };
+        let outcome = deleting.await;
         OffsetDeleteResponsePartition::default()
             .with_partition_index(index)
             .with_error_code(error_code(&outcome))

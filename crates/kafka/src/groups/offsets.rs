@@ -12,27 +12,18 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
 use protocol::level::{Added, Feature};
 use protocol::messages::consumers::{
-    ChangeConsumer, CommitRange, ConsumerChange, ConsumerHandle, ConsumerName, ConsumerState, GetConsumer,
-    ListConsumers,
+    ChangeConsumer, CommitRange, ConsumerChange, ConsumerName, ConsumerState, GetConsumer, ListConsumers,
 };
-use protocol::messages::topics::{ForgetGroup, GetOffsetLeft, IsNewToGroup};
-use protocol::{FileId, Nonce, RecordNumber};
+use protocol::messages::topics::{ForgetGroup, GroupOffset, Unread};
+use protocol::{FileId, Fingerprint, Nonce, RecordNumber};
 
 use super::GroupRef;
 use super::membership::Identity;
-use super::table::{Group, GroupKey, SLOT_BYTES};
-use crate::fetch::log_start::log_start_among;
-use crate::topics::Partition;
+use super::places::Named;
+use super::slots::{Seen, Slot, Stage, was_moved};
+use super::table::{Group, SLOT_BYTES};
+use crate::fetch::log_start::{log_start, log_start_among};
 use crate::{Context, errors};
-
-/// A group's consumer on one file, if this gateway has it open. The lock keeps the group's commits and fetches there in order.
-pub type Slot = tokio::sync::Mutex<Option<OpenConsumer>>;
-
-pub struct OpenConsumer {
-    handle: ConsumerHandle,
-    /// The highest place that has been sent under this epoch, whether or not it arrived. Going lower takes a new epoch.
-    highest: RecordNumber,
-}
 
 /// An offset that some group has committed.
 pub struct StoredOffset {
@@ -42,37 +33,85 @@ pub struct StoredOffset {
     pub file: FileId,
 }
 
+/// What a client commits in one partition.
+#[derive(Clone, Copy)]
+pub struct Commit<'a> {
+    pub from: Identity<'a>,
+    pub offset: i64,
+    /// What the offset stands for. With `None`, the group is left with no offset.
+    pub place: Option<RecordNumber>,
+    pub metadata: &'a str,
+}
+
 impl GroupRef<'_> {
-    /// The committed offset. It is for a topic that members follow, since a tool which shows lag must fence nobody.
-    pub async fn fetch_offset(
-        &self,
-        topic: &str,
-        file: FileId,
-    ) -> Result<Option<ConsumerState>, ResponseError> {
-        let slot = self.slot(file).await?;
-        let mut open = slot.lock().await;
-        let stored = self.read(file).await?;
-        match (&*open, &stored) {
-            (None, None) => Ok(None),
-            (None, Some(state)) if self.was_moved_meanwhile(topic, state) => {
-                Err(self.failed(file, &slot, &Error::Fenced))
-            }
-            (None, Some(_)) => {
-                self.update_existing(|group| check_slot(group, file, &slot))
+    /// The offset of a group in a topic that its members follow, with its metadata.
+    pub async fn fetch_for_members(&self, at: Named<'_>) -> Result<Option<(i64, String)>, ResponseError> {
+        let slot = self.slot(at).await?;
+        let mut seen = slot.lock().await;
+        let found = self.look_up(at).await?;
+        self.check_unmoved(at, &slot, *seen, &found)?;
+        let is_open = seen.is_some_and(|it| it.is_of(found.file, found.base) && it.offset().is_some());
+        if !is_open {
+            *seen = Some(Seen::read(&found));
+        }
+        // Some clients never fetch from an offset below the log's start, and reset their member in silence.
+        if let Some(unread) = found.unread {
+            return Err(self.stop(at, unread));
+        }
+        let open = |place| ConsumerChange::OpenForGroup { place, has_members: true };
+        if found.consumer.is_some() {
+            let mut state = found.consumer.clone();
+            if !is_open {
+                self.update_existing(|group| check_slot(group, at, &slot))
                     .or(Err(ResponseError::NotCoordinator))?;
-                let change = ConsumerChange::OpenForGroup { place: None, has_members: true };
-                let opened =
-                    self.change(file, stored, change).await.map_err(|it| self.failed(file, &slot, &it))?;
-                *open = opened.as_ref().map(OpenConsumer::new);
-                Ok(opened)
+                state = self
+                    .change(&mut seen, &found, open(None))
+                    .await
+                    .map_err(|it| self.failed(at, &slot, &it))?;
             }
-            (Some(open), Some(state)) if open.handle == state.handle => Ok(stored),
-            (Some(_), _) => Err(self.failed(file, &slot, &Error::Fenced)),
+            return self.offset_of(at, state.ok_or(ResponseError::UnknownServerError)?).await.map(Some);
+        }
+        let is_owed_all = self.is_owed_all(&found, true)?;
+        let Some((start, place)) = self.start_for_members(&at.partition.opened, is_owed_all).await? else {
+            return Ok(None);
+        };
+        match self.change(&mut seen, &found, open(Some(place))).await {
+            Ok(_) => Ok(Some((at.partition.offsets.offset_of(start), String::new()))),
+            // A token with no room for the consumer may still read, and learns of that when it commits.
+            Err(Error::Invalid(_)) if !is_owed_all => Ok(None),
+            Err(error) => Err(for_group(&error)),
         }
     }
 
+    /// The same for anybody else. That may be a tool which shows lag, so nothing is stored and nobody is fenced.
+    pub async fn fetch_for_outsider(&self, at: Named<'_>) -> Result<Option<(i64, String)>, ResponseError> {
+        let found = self.look_up(at).await?;
+        let is_stopped_by_fetch = |offset| at.partition.earlier.lets_pass(offset) != Some(true);
+        match (found.unread, found.consumer.clone()) {
+            (Some(Unread::From(offset)), _) if is_stopped_by_fetch(offset) => {
+                Ok(Some((offset.cast_signed(), String::new())))
+            }
+            (Some(unread), _) => Err(self.stop(at, unread)),
+            (None, Some(state)) => {
+                self.handle_place_shown(&state);
+                self.offset_of(at, state).await.map(Some)
+            }
+            (None, None) if self.is_owed_all(&found, false)? => {
+                let start = log_start(&self.context.session.client, &at.partition.opened).await;
+                let start = start.map_err(|error| for_group(&error))?;
+                Ok(Some((at.partition.offsets.offset_of(start), String::new())))
+            }
+            (None, None) => Ok(None),
+        }
+    }
+
+    async fn offset_of(&self, at: Named<'_>, state: ConsumerState) -> Result<(i64, String), ResponseError> {
+        let place = self.place_in_log(at.partition.opened.clone(), &state).await?;
+        Ok((at.partition.offsets.offset_of(place), state.metadata))
+    }
+
     /// The offset that a stored place stands for. A native seek to the beginning of a trimmed wide file lands below the log's start.
-    pub async fn place_in_log(
+    async fn place_in_log(
         &self,
         opened: Opened,
         state: &ConsumerState,
@@ -88,79 +127,34 @@ impl GroupRef<'_> {
         log_start_among(client, &opened, numbers).await.map_err(|it| for_group(&it))
     }
 
-    /// Gives a partition's start as the offset of a group that has none there, where a reset to the end could skip records.
-    /// That is if the partition is new to the group (K7), or if the offset may have been lost. It is stored only for members,
-    /// since anybody else may be a tool that shows lag. At level 2, where gateways that come and go make members join again,
-    /// they also get the start of an empty partition.
-    pub async fn begin(
-        &self,
-        topic: &str,
-        opened: Opened,
-        is_followed: bool,
-    ) -> Result<Option<RecordNumber>, ResponseError> {
-        let file = opened.file;
+    /// Whether a group with no offset is given the partition's start, since a reset to the end could skip records. That is if the
+    /// partition is new to the group (K7), or if the offset may have been lost.
+    fn is_owed_all(&self, found: &GroupOffset, is_followed: bool) -> Result<bool, ResponseError> {
         let (predates_loss, mark) =
             self.update(0, |group| Ok((group.predates_loss, group.history_mark())))?;
-        let was_seen =
-            |mark| self.context.broker.groups.lock().known_offsets.was_seen_before(&self.key, file, mark);
-        let is_owed_all =
-            (predates_loss && is_followed) || mark.is_some_and(was_seen) || self.is_new(topic, file).await?;
-        let topics = &self.context.session.topics;
-        if !is_owed_all
-            && (!is_followed || topics.cluster_has(Feature::EndedTopics).await.map_err(for_coordinator)?)
-        {
-            return Ok(None);
-        }
-        let client = &self.context.session.client;
-        let numbers = client.catalog_numbers_of(opened.clone()).await.map_err(|error| for_group(&error))?;
-        let start = log_start_among(client, &opened, numbers).await.map_err(|error| for_group(&error))?;
-        if !is_followed {
-            return Ok(Some(start));
-        }
-        // The catalog's numbers may be a heartbeat behind.
-        if !is_owed_all
-            && (start < numbers.next
-                || start < client.end_number_of(opened).await.map_err(|it| for_group(&it))?)
-        {
-            return Ok(None);
-        }
-        let slot = self.slot(file).await?;
-        let mut open = slot.lock().await;
-        let change = ConsumerChange::OpenForGroup { place: Some(start.min(numbers.next)), has_members: true };
-        match self.change(file, None, change).await {
-            Ok(made) => {
-                *open = made.as_ref().map(OpenConsumer::new);
-                Ok(Some(start))
-            }
-            // A token with no room for the consumer may still read, and learns of that when it commits.
-            Err(Error::Invalid(_)) if !is_owed_all => Ok(None),
-            Err(error) => Err(for_group(&error)),
-        }
+        let seen_in = self.context.broker.groups.lock().known_offsets.get(&self.key_of_offset(found.file));
+        Ok(found.is_new || (predates_loss && is_followed) || (seen_in.is_some() && seen_in < mark))
     }
 
-    /// The group's offset in a file that was moved away, unless it had read all of that. A fetch from there is stopped (K7).
-    pub async fn offset_left_behind(
+    /// The start that members are given, and the place to store for it. At level 2, where gateways that come and go make members
+    /// join again, they also get the start of an empty partition.
+    async fn start_for_members(
         &self,
-        topic: &str,
-        index: i32,
-        Partition { earlier, .. }: &Partition,
-    ) -> Result<Option<i64>, ResponseError> {
-        if !earlier.was_moved {
+        opened: &Opened,
+        is_owed_all: bool,
+    ) -> Result<Option<(RecordNumber, RecordNumber)>, ResponseError> {
+        let session = &self.context.session;
+        if !is_owed_all && session.topics.cluster_has(Feature::EndedTopics).await.map_err(for_coordinator)? {
             return Ok(None);
         }
-        let session = &self.context.session;
-        let topic = session.topics.path_of(topic)?;
-        let request =
-            GetOffsetLeft { added: Added, group: self.key.name.clone(), topic, index: index as u32 };
-        let left = session.client.call(&request).await.map_err(|it| for_group(&it))?;
-        Ok(left.filter(|offset| earlier.lets_pass(*offset) != Some(true)).map(u64::cast_signed))
-    }
-
-    async fn is_new(&self, topic: &str, partition: FileId) -> Result<bool, ResponseError> {
-        let session = &self.context.session;
-        let topic = session.topics.path_of(topic)?;
-        let request = IsNewToGroup { added: Added, group: self.key.name.clone(), topic, partition };
-        session.client.call(&request).await.map_err(|it| for_group(&it))
+        let client = &session.client;
+        let numbers = client.catalog_numbers_of(opened.clone()).await.map_err(|error| for_group(&error))?;
+        let start = log_start_among(client, opened, numbers).await.map_err(|error| for_group(&error))?;
+        // The catalog's numbers may be a heartbeat behind.
+        let is_given = is_owed_all
+            || (numbers.next <= start
+                && client.end_number_of(opened.clone()).await.map_err(|it| for_group(&it))? <= start);
+        Ok(is_given.then_some((start, start.min(numbers.next))))
     }
 
     /// Removing its offsets takes a group out of the topics that exist, and this out of those that have gone or been replaced.
@@ -171,173 +165,225 @@ impl GroupRef<'_> {
         self.context.session.client.change(&request).await.map_err(|it| for_group(&it))
     }
 
-    /// With no `place`, the group is left with no offset.
-    pub async fn commit_offset(
-        &self,
-        from: Identity<'_>,
-        topic: &str,
-        file: FileId,
-        place: Option<RecordNumber>,
-        metadata: &str,
-    ) -> Result<(), ResponseError> {
-        let slot = self.slot(file).await?;
-        let mut open = slot.lock().await;
-        let failed = |error| self.failed(file, &slot, &error);
+    pub async fn commit_offset(&self, at: Named<'_>, commit: Commit<'_>) -> Result<(), ResponseError> {
+        let Commit { from, place, metadata, .. } = commit;
+        let slot = self.slot(at).await?;
+        let mut seen = slot.lock().await;
+        let failed = |error| self.failed(at, &slot, &error);
         let check = |group: &mut Group| {
             group.handle_commit(runtime::now(), from)?;
-            check_slot(group, file, &slot).map(|()| has_members(group))
+            check_slot(group, at, &slot).map(|()| has_members(group))
         };
         self.update_existing(check)?;
-        if open.as_ref().is_none_or(|it| it.needs_epoch_for(place)) {
-            // If this is cancelled or its outcome is unknown, so is the epoch.
-            let ours = open.take().map(|it| it.handle);
-            let stored = self.read(file).await?;
+        let may_advance = |it: Seen| {
+            it.is_of(at.file(), at.partition.offsets.base)
+                && matches!(it.stage, Stage::Open(highest) if Some(highest) <= place)
+        };
+        if !seen.is_some_and(may_advance) {
+            let found = self.look_up(at).await?;
             let has_members = self.update_existing(check)?;
-            let was_moved = match ours {
-                Some(_) => ours != stored.as_ref().map(|it| it.handle),
-                None => stored.as_ref().is_some_and(|it| self.was_moved_meanwhile(topic, it)),
-            };
-            if has_members && was_moved {
-                return Err(failed(Error::Fenced));
+            if has_members {
+                self.check_unmoved(at, &slot, *seen, &found)?;
+                self.check_skips_nothing(at, &slot, &mut seen, &found, commit.offset)?;
+            } else if let Some(state) = &found.consumer {
+                self.check_knows_of_seek(*seen, state)?;
             }
             if place.is_none() {
-                let is_implied = stored.is_none() && self.is_new(topic, file).await?;
-                return self.remove(file, stored, is_implied).await.map_err(failed);
+                return self.remove(&mut seen, &found).await.map_err(failed);
             }
             let change = ConsumerChange::OpenForGroup { place, has_members };
-            *open = self.change(file, stored, change).await.map_err(failed)?.as_ref().map(OpenConsumer::new);
+            self.change(&mut seen, &found, change).await.map_err(failed)?;
             if metadata.is_empty() {
                 return Ok(());
             }
         }
-        let (open, place) = open.as_mut().zip(place).ok_or(ResponseError::UnknownServerError)?;
-        open.highest = place;
-        let metadata = metadata.to_owned();
+        let (open, place) = seen.as_mut().zip(place).ok_or(ResponseError::UnknownServerError)?;
+        open.stage = Stage::Open(place);
         let commit = CommitRange {
             added: Added,
-            consumer: open.handle,
+            consumer: open.handle.ok_or(ResponseError::UnknownServerError)?,
             numbers: place..place,
             claim: None,
-            metadata,
+            metadata: metadata.to_owned(),
             records: None.into(),
         };
-        self.context.session.client.call(&commit).await.map_err(failed)
+        let outcome = self.context.session.client.call(&commit).await;
+        if outcome == Err(Error::Fenced) {
+            open.stage = Stage::Read;
+        }
+        outcome.map_err(failed)
     }
 
-    pub async fn delete_offset(&self, topic: &TopicName, file: FileId) -> Result<(), ResponseError> {
-        let slot = self.slot(file).await?;
-        let mut open = slot.lock().await;
-        let stored = self.read_unused(topic, file).await?;
-        let is_implied = stored.is_none() && self.is_new(topic, file).await?;
-        self.update_existing(|group| check_slot(group, file, &slot))?;
-        *open = None;
-        self.remove(file, stored, is_implied).await.map_err(|it| for_group(&it))
-    }
-
-    /// The consumer, unless its topic is wanted by members of the caller's token, or of the token that owns it.
-    pub async fn read_unused(
+    /// Refuses a member's commit that would take its group past an ended topic's last records (K7). kafka-go raises its offset to
+    /// the log's start whenever it connects, so no fetch shows that it was behind.
+    fn check_skips_nothing(
         &self,
-        topic: &TopicName,
-        file: FileId,
-    ) -> Result<Option<ConsumerState>, ResponseError> {
-        let stored = self.read(file).await?;
-        let may_own = |token| stored.as_ref().is_some_and(|it| it.owner.is_none() || *it.owner == token);
+        at: Named<'_>,
+        slot: &Arc<Slot>,
+        seen: &mut Option<Seen>,
+        found: &GroupOffset,
+        offset: i64,
+    ) -> Result<(), ResponseError> {
+        let earlier = at.partition.earlier;
+        let is_at_earlier_end = u64::try_from(offset).is_ok_and(|it| 0 < it && it < found.base);
+        let ended = seen.filter(|it| !it.is_of(found.file, found.base)).and_then(Seen::offset);
+        match found.unread {
+            Some(Unread::From(_)) | None if is_at_earlier_end => Ok(()),
+            Some(Unread::Unsettled) => Err(ResponseError::CoordinatorLoadInProgress),
+            Some(unread) => {
+                self.expel_members(at, slot);
+                Err(self.stop(at, unread))
+            }
+            // A group is owed nothing of a removed topic, but one that was reading it is told once.
+            None => match ended.map(|it| earlier.lets_pass(it)) {
+                Some(None) => Err(ResponseError::CoordinatorLoadInProgress),
+                Some(Some(false)) if found.consumer.is_none() => {
+                    *seen = Some(Seen::read(found));
+                    tracing::warn!(group = %self.key.name, path = %at.partition.path, "a Kafka group's commit is refused once, since its topic was removed before it had committed all of that");
+                    Err(ResponseError::PolicyViolation)
+                }
+                _ => Ok(()),
+            },
+        }
+    }
+
+    pub async fn delete_offset(&self, at: Named<'_>) -> Result<(), ResponseError> {
+        let slot = self.slot(at).await?;
+        let mut seen = slot.lock().await;
+        let found = self.look_up(at).await?;
+        self.check_unused(at.topic, found.consumer.as_ref())?;
+        self.update_existing(|group| check_slot(group, at, &slot))?;
+        self.remove(&mut seen, &found).await.map_err(|it| for_group(&it))
+    }
+
+    /// Removes an offset that has been listed, whether or not its file is served as a partition.
+    pub async fn delete_stored(&self, offset: &StoredOffset) -> Result<(), ResponseError> {
+        let slot = self.slot_of(&offset.topic, offset.partition).await?;
+        let mut seen = slot.lock().await;
+        let consumer = self.read_unused(offset).await?;
+        self.tenure()?;
+        let found = GroupOffset { file: offset.file, base: 0, consumer, is_new: false, unread: None };
+        let outcome = self.remove(&mut seen, &found).await;
+        *seen = None;
+        outcome.map_err(|it| for_group(&it))
+    }
+
+    pub async fn read_unused(&self, offset: &StoredOffset) -> Result<Option<ConsumerState>, ResponseError> {
+        let request = GetConsumer { added: Added, file: offset.file, name: self.key.name.clone() };
+        let stored = self.context.session.client.call(&request).await.map_err(|error| for_group(&error))?;
+        self.check_unused(&offset.topic, stored.as_ref()).map(|()| stored)
+    }
+
+    /// Fails if a topic is wanted by members of the caller's token, or of the token that owns the consumer.
+    fn check_unused(&self, topic: &str, stored: Option<&ConsumerState>) -> Result<(), ResponseError> {
+        let may_own = |token| stored.is_some_and(|it| it.owner.is_none() || *it.owner == token);
         let table = self.context.broker.groups.lock();
         let groups = table.named(&self.key.name).filter(|(key, _)| **key == self.key || may_own(key.token));
         for member in groups.flat_map(|(_, membership)| membership.members().values()) {
-            if member.profile.topics().ok_or(ResponseError::NonEmptyGroup)?.contains(&topic.0) {
+            if member.profile.topics().ok_or(ResponseError::NonEmptyGroup)?.contains(topic.as_bytes()) {
                 return Err(ResponseError::GroupSubscribedToTopic);
             }
         }
-        Ok(stored)
-    }
-
-    /// An offset is implied if the group would be given the file's start (K7).
-    async fn remove(
-        &self,
-        file: FileId,
-        stored: Option<ConsumerState>,
-        is_implied: bool,
-    ) -> Result<(), Error> {
-        if stored.is_some() || is_implied {
-            self.change(file, stored, ConsumerChange::Remove).await?;
-        }
-        self.context.broker.groups.lock().known_offsets.remove(&self.key, file);
         Ok(())
     }
 
-    /// Whether somebody has moved a consumer since an earlier gateway gave this group's members their places.
-    fn was_moved_meanwhile(&self, topic: &str, stored: &ConsumerState) -> bool {
-        !*stored.is_with_members
-            && self.update_existing(|group| Ok(group.inherited_topics.contains(topic.as_bytes()))) == Ok(true)
+    /// It also removes the start that the group would be given (K7).
+    async fn remove(&self, seen: &mut Option<Seen>, found: &GroupOffset) -> Result<(), Error> {
+        *seen = Some(Seen::read(found));
+        if found.consumer.is_some() || found.is_new {
+            self.change(seen, found, ConsumerChange::Remove).await?;
+        }
+        self.context.broker.groups.lock().known_offsets.remove(&self.key_of_offset(found.file));
+        Ok(())
+    }
+
+    /// Expels the members if somebody else has moved their consumer.
+    pub fn check_unmoved(
+        &self,
+        at: Named<'_>,
+        slot: &Arc<Slot>,
+        seen: Option<Seen>,
+        found: &GroupOffset,
+    ) -> Result<(), ResponseError> {
+        let is_inherited =
+            self.update_existing(|group| Ok(group.inherited_topics.contains(at.topic.as_bytes())));
+        match was_moved(seen, is_inherited == Ok(true), found) {
+            true => Err(self.failed(at, slot, &Error::Fenced)),
+            false => Ok(()),
+        }
+    }
+
+    pub async fn slot(&self, at: Named<'_>) -> Result<Arc<Slot>, ResponseError> {
+        self.slot_of(at.topic, at.index).await
     }
 
     /// It waits until the group's previous gateway can begin no change, which could undo one of this gateway's.
-    async fn slot(&self, file: FileId) -> Result<Arc<Slot>, ResponseError> {
+    async fn slot_of(&self, topic: &str, index: i32) -> Result<Arc<Slot>, ResponseError> {
         self.context.broker.registry.until_known_to_others().await;
-        match self.update(0, |group| Ok(group.slots.get(&file).cloned()))? {
+        let key = slot_key(topic, index);
+        match self.update(0, |group| Ok(group.slots.get(&key).cloned()))? {
             Some(slot) => Ok(slot),
-            None => self.update(SLOT_BYTES, |group| Ok(group.slots.entry(file).or_default().clone())),
+            None => self.update(SLOT_BYTES, |group| Ok(group.slots.entry(key).or_default().clone())),
         }
     }
 
-    pub async fn read(&self, file: FileId) -> Result<Option<ConsumerState>, ResponseError> {
-        let request = GetConsumer { added: Added, file, name: self.key.name.clone() };
-        let stored = self.context.session.client.call(&request).await.map_err(|error| for_group(&error))?;
-        Ok(stored.inspect(|_| self.note_offset(file)))
-    }
-
-    fn note_offset(&self, file: FileId) {
+    pub fn note_offset(&self, file: FileId) {
         if let Ok(mark) = self.update_existing(|group| Ok(group.history_mark())) {
-            self.context.broker.groups.lock().known_offsets.insert(&self.key, file, mark.unwrap_or(0));
+            self.context
+                .broker
+                .groups
+                .lock()
+                .known_offsets
+                .insert(self.key_of_offset(file), mark.unwrap_or(0));
         }
     }
 
-    /// The change is refused if the consumer is no longer as it was `seen`.
+    fn key_of_offset(&self, file: FileId) -> Fingerprint {
+        Fingerprint::of_parts([&file.0.to_le_bytes(), self.key.name.as_str().as_bytes()])
+    }
+
+    /// The change is refused if the consumer is no longer as it was `found`.
     async fn change(
         &self,
-        file: FileId,
-        seen: Option<ConsumerState>,
+        seen: &mut Option<Seen>,
+        found: &GroupOffset,
         change: ConsumerChange,
     ) -> Result<Option<ConsumerState>, Error> {
-        let request = change_request(&self.key, file, seen.map(|it| it.handle), change);
-        Ok(self.context.session.client.call(&request).await?.inspect(|_| self.note_offset(file)))
+        let before = Seen::read(found);
+        let request = ChangeConsumer {
+            added: Added,
+            nonce: Nonce(runtime::random()),
+            file: found.file,
+            name: self.key.name.clone(),
+            seen: before.handle.map(|it| it.epoch),
+            change,
+        };
+        // If this is cancelled or its outcome is unknown, so is the epoch.
+        *seen = Some(Seen { stage: Stage::Changing, ..before });
+        let state = self.context.session.client.call(&request).await?;
+        *seen = Some(before.changed_to(state.as_ref()));
+        Ok(state.inspect(|_| self.note_offset(found.file)))
     }
 
-    fn failed(&self, file: FileId, slot: &Arc<Slot>, error: &Error) -> ResponseError {
-        if *error == Error::Fenced && self.update_existing(|group| check_slot(group, file, slot)).is_ok() {
-            tracing::info!(group = %self.key.name, "somebody else has moved a Kafka group's offset, so its members must join again");
-            self.context.broker.groups.lock().expel_members(runtime::now(), &self.key);
+    fn failed(&self, at: Named<'_>, slot: &Arc<Slot>, error: &Error) -> ResponseError {
+        if *error == Error::Fenced {
+            self.expel_members(at, slot);
         }
         for_group(error)
     }
+
+    /// A group with no members keeps what it has seen, by which it refuses the commits that would undo a seek.
+    pub fn expel_members(&self, at: Named<'_>, slot: &Arc<Slot>) {
+        if self.update_existing(|group| check_slot(group, at, slot).map(|()| has_members(group))) == Ok(true)
+        {
+            tracing::info!(group = %self.key.name, "somebody else has moved a Kafka group's offset or its topic, so its members must join again");
+            self.context.broker.groups.lock().expel_members(runtime::now(), &self.key);
+        }
+    }
 }
 
-impl OpenConsumer {
-    fn new(state: &ConsumerState) -> Self {
-        Self { handle: state.handle, highest: state.place }
-    }
-
-    fn needs_epoch_for(&self, place: Option<RecordNumber>) -> bool {
-        place < Some(self.highest)
-    }
-}
-
-fn change_request(
-    key: &GroupKey,
-    file: FileId,
-    seen: Option<ConsumerHandle>,
-    change: ConsumerChange,
-) -> ChangeConsumer {
-    let nonce = Nonce(runtime::random());
-    ChangeConsumer {
-        added: Added,
-        nonce,
-        file,
-        name: key.name.clone(),
-        seen: seen.map(|it| it.epoch),
-        change,
-    }
+fn slot_key(topic: &str, index: i32) -> Fingerprint {
+    Fingerprint::of_parts([&index.to_le_bytes(), topic.as_bytes()])
 }
 
 fn has_members(group: &Group) -> bool {
@@ -345,8 +391,8 @@ fn has_members(group: &Group) -> bool {
 }
 
 /// Fails if the group has been forgotten and made again since `slot` was taken from it.
-fn check_slot(group: &Group, file: FileId, slot: &Arc<Slot>) -> Result<(), ResponseError> {
-    let is_current = group.slots.get(&file).is_some_and(|it| Arc::ptr_eq(it, slot));
+fn check_slot(group: &Group, at: Named, slot: &Arc<Slot>) -> Result<(), ResponseError> {
+    let is_current = group.slots.get(&slot_key(at.topic, at.index)).is_some_and(|it| Arc::ptr_eq(it, slot));
     is_current.then_some(()).ok_or(ResponseError::CoordinatorLoadInProgress)
 }
 
@@ -379,7 +425,7 @@ pub async fn list_offsets(
     }
 }
 
-fn for_group(error: &Error) -> ResponseError {
+pub fn for_group(error: &Error) -> ResponseError {
     match error {
         Error::Forbidden(_) => ResponseError::GroupAuthorizationFailed,
         // These replies have no room for a message.

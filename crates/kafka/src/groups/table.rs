@@ -8,18 +8,19 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::protocol::StrBytes;
 use protocol::messages::consumers::ConsumerName;
-use protocol::{FileId, TokenId};
+use protocol::{Fingerprint, TokenId};
 use runtime::Instant;
 use tokio::sync::oneshot;
 
-use super::known_offsets::KnownOffsets;
 use super::membership::{Answer, Identity, Membership, Ticket};
-use super::offsets::Slot;
+use super::slots::Slot;
 use super::store::Store;
+use super::watch::WATCH_INTERVAL;
+use crate::recent::Recent;
 
 const BYTES_MAX: usize = 256 << 20;
 const GROUP_OVERHEAD_BYTES: usize = 4096;
-pub const SLOT_BYTES: usize = 160;
+pub const SLOT_BYTES: usize = 200;
 /// A group without members is kept for this long, so that a client that only commits needn't open its consumers each time.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -35,14 +36,18 @@ pub struct Table {
     groups: BTreeMap<GroupKey, Group>,
     bytes: usize,
     bytes_by_token: BTreeMap<Option<TokenId>, usize>,
-    /// These outlast their groups.
-    pub known_offsets: KnownOffsets,
+    /// The mark of the history in which each offset was last seen. That tells a new group from one whose offset has been lost.
+    pub known_offsets: Recent<u64>,
+    /// When each place that a seek has set was first shown, and to which connections.
+    pub shown_places: Recent<Instant>,
 }
 
 pub struct Group {
     pub membership: Membership,
-    /// The group's consumer on each partition that it has used here.
-    pub slots: BTreeMap<FileId, Arc<Slot>>,
+    /// The group's consumer on each partition that it has used here, by a hash of the partition's name.
+    pub slots: BTreeMap<Fingerprint, Arc<Slot>>,
+    /// When its offsets are next due to be looked at. It is `None` during a look.
+    pub next_watch: Option<Instant>,
     /// The gateway's tenure in the registry when the group was made. After a lapse, the group may have lived elsewhere.
     tenure: u64,
     waiters: BTreeMap<Ticket, oneshot::Sender<Answer>>,
@@ -160,6 +165,7 @@ impl Group {
         Self {
             membership: Membership::default(),
             slots: BTreeMap::new(),
+            next_watch: Some(now + WATCH_INTERVAL),
             tenure,
             waiters: BTreeMap::new(),
             last_ticket: Ticket::default(),

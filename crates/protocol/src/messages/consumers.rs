@@ -108,6 +108,8 @@ pub struct ConsumerState {
     pub is_with_members: Hint<2, bool>,
     /// The owner that it had before it was last given away.
     pub given_from: Hint<2, Option<Option<TokenId>>>,
+    /// A seek has moved it, and no Kafka group has taken it up since.
+    pub was_sought: Hint<4, bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -89,10 +89,21 @@ pub enum Suspended {
     /// The tokens that had been made.
     #[error("tokens")]
     Tokens,
+    /// `auto.offset.reset`, for Kafka's groups that have no offset.
+    #[error("groups")]
+    Groups(Added<4>),
 }
 
 impl Suspended {
-    pub const ALL: [Self; 3] = [Self::Retention, Self::Trash, Self::Tokens];
+    pub const ALL: [Self; 4] = [Self::Retention, Self::Trash, Self::Tokens, Self::Groups(Added)];
+
+    /// What is resumed to end this suspension at a level.
+    pub fn resumed_by(self, level: crate::level::Level) -> Self {
+        match self {
+            Self::Groups(_) if !level.has(crate::level::Feature::UnreadOffsets) => Self::Retention,
+            other => other,
+        }
+    }
 }
 
 /// Ends a suspension. It is no error if there is none.

@@ -56,6 +56,17 @@ pub struct TimeLead {
     pub latest: TimeOfDay,
 }
 
+impl TimeLead {
+    /// Says that no lead was logged for the records below `end`, in a way that an earlier release's search ignores.
+    pub fn unknown_below(end: RecordNumber) -> Self {
+        Self { lead: Duration::MAX, from: end, latest: TimeOfDay(0) }
+    }
+
+    pub fn end_of_unknown(self) -> Option<RecordNumber> {
+        (self == Self::unknown_below(self.from)).then_some(self.from)
+    }
+}
+
 /// How far a record's time is ahead of the clock.
 pub fn lead_of(time_ms: i64, now: TimeOfDay) -> Duration {
     Duration::from_millis(time_ms.try_into().unwrap_or(0)).saturating_sub(Duration::from_micros(now.0))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::consumers::ConsumerName;
+use super::consumers::{ConsumerName, ConsumerState};
 use super::housekeeping::Retention;
 use super::kafka_configs::KafkaConfigs;
 use super::namespace::{Creation, Opened};
@@ -21,6 +21,7 @@ requests! {
     274: IsNewToGroup => bool, |it| Path(Rights::READ, &it.topic), reads 0;
     275: ForgetGroup => (), |_| Somewhere(Rights::ANY), once nonce;
     284: GetOffsetLeft => Option<u64>, |it| Path(Rights::READ, &it.topic), reads 0;
+    1080: GetGroupOffset => GroupOffset, |it| Path(Rights::READ, &it.topic), reads 0;
 }
 
 /// The most partitions that a topic has.
@@ -145,7 +146,39 @@ pub struct AddPartitions {
     pub partitions: u32,
 }
 
-/// Asks whether a partition has come into a topic since a group first had an offset under the topic's name (K7).
+/// Asks where a group is in a partition, by the topic's name (K7). The topic must have been looked up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetGroupOffset {
+    pub added: Added<4>,
+    pub group: ConsumerName,
+    pub topic: FilePath,
+    pub index: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupOffset {
+    /// The partition's present file, and the base of its offsets.
+    pub file: FileId,
+    pub base: u64,
+    pub consumer: Option<ConsumerState>,
+    /// The group has no consumer there, and is owed the partition from its start.
+    pub is_new: bool,
+    /// It outranks the rest.
+    pub unread: Option<Unread>,
+}
+
+/// Why a group may not go on after a move. A later variant outranks an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Unread {
+    /// The moved file's leases may have more records than the catalog knows of.
+    Unsettled,
+    /// The partition's earlier files had records from this offset on.
+    From(u64),
+    /// So had a partition that the topic now lacks.
+    Elsewhere,
+}
+
+/// Asks for [`GroupOffset::is_new`] below level 4. For an id that is no file's, it says whether the group has run in the topic.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IsNewToGroup {
     pub added: Added<2>,
@@ -154,14 +187,19 @@ pub struct IsNewToGroup {
     pub partition: FileId,
 }
 
-/// Asks for the offset that a group had in a partition when its file was moved away, if it has had none there since (K7).
-/// It is 0 if the group had none in that file.
+/// Asks for [`GroupOffset::unread`] at level 3. A leader of 0.4.0 may also answer with an offset that a fetch would pass.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GetOffsetLeft {
     pub added: Added<3>,
     pub group: ConsumerName,
     pub topic: FilePath,
     pub index: u32,
+}
+
+impl GetOffsetLeft {
+    /// These two are the answers where a fetch from the group's offset wouldn't show the verdict.
+    pub const STOPPED: u64 = i64::MAX as u64;
+    pub const UNSETTLED: u64 = Self::STOPPED - 1;
 }
 
 /// Makes a group new to the topics under `root`, even those that have gone, where the caller ran it or has `admin` (K7).

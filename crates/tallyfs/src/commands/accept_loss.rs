@@ -12,8 +12,7 @@ This gives up, for good, every decision that the coordinators no longer have.
   - A file keeps the records that it had, and those of the lease that it had open. Later records leave it, \
 acknowledged or not.
   - Their chunks are kept on the servers' disks, as quarantine/lost_*, until you delete them.
-  - A Kafka group that is younger than the backup loses its offsets, and is reset by its `auto.offset.reset`. With \
-`latest` it skips records, so set its offsets before you start its members.
+  - A Kafka group that is younger than the backup loses its offsets, and reads its topics again from their starts.
 If a newer backup or coordinator's directory exists anywhere, restore that instead.";
 
 /// Carry on after a restore, or after the alarm that history has been lost
@@ -22,7 +21,7 @@ pub struct AcceptLoss {
     /// Go ahead even though more than two servers are silent, or may be. They may know of more that was lost
     #[arg(long)]
     without_silent: bool,
-    /// End what an accepted loss has suspended, once you have checked it: `retention`, `trash` or `tokens`
+    /// End what an accepted loss has suspended, once you have checked it: `retention`, `trash`, `tokens` or `groups`
     #[arg(long, value_name = "WHAT", value_parser = suspended, conflicts_with = "without_silent")]
     resume: Option<Suspended>,
     #[command(flatten)]
@@ -31,7 +30,7 @@ pub struct AcceptLoss {
 
 fn suspended(text: &str) -> Result<Suspended, String> {
     let named = Suspended::ALL.into_iter().find(|what| what.to_string() == text);
-    named.ok_or_else(|| "expected `retention`, `trash` or `tokens`".to_owned())
+    named.ok_or_else(|| "expected `retention`, `trash`, `tokens` or `groups`".to_owned())
 }
 
 fn resume_warning(what: Suspended) -> &'static str {
@@ -43,6 +42,9 @@ fn resume_warning(what: Suspended) -> &'static str {
         Suspended::Tokens => {
             "Every token will work again, unless `token list` shows that it has ended. So will a secret that was retired after the backup."
         }
+        Suspended::Groups(_) => {
+            "A Kafka group with no offset will follow its `auto.offset.reset`, and on `latest` skip records."
+        }
     }
 }
 
@@ -51,6 +53,9 @@ impl AcceptLoss {
         let client = global.cluster.connect().await?;
         if let Some(what) = self.resume {
             let seen = client.revision(None).await?;
+            if what.resumed_by(client.known_level()) != what {
+                return Err(client::Error::from(protocol::level::not_finalized("`--resume groups`")).into());
+            }
             self.consent.ask(resume_warning(what))?;
             return Ok(client.change_over(seen, Resume(Added, what)).await?);
         }

@@ -49,7 +49,8 @@ use protocol::messages::snapshots::{
 use protocol::messages::time_leads::{DeclareRecordTime, ListTimeLeads};
 use protocol::messages::tokens::{GetFileToken, GetReadScope, GetWriterId, OpenWriter, RenewFileToken};
 use protocol::messages::topics::{
-    AddPartitions, CreateTopic, ForgetGroup, GetOffsetLeft, IsNewToGroup, OpenTopic, PARTITIONS_MAX,
+    AddPartitions, CreateTopic, ForgetGroup, GetGroupOffset, GetOffsetLeft, IsNewToGroup, OpenTopic,
+    PARTITIONS_MAX,
 };
 use protocol::messages::upgrade::{GetLevel, Supports};
 use protocol::messages::verdicts::{AwaitVerdict, FindRecords, IsKnownLive, SoughtFrame};
@@ -259,6 +260,7 @@ pub fn all() -> Result<Vec<Flood>> {
         IsNewToGroup => {
             it.call(IsNewToGroup { added: Added, group: "group".parse().ok()?, topic: it.new_path(), partition: any_file(it) }).await
         };
+        GetGroupOffset => it.call(GetGroupOffset { added: Added, group: "group".parse().ok()?, topic: it.new_path(), index: 0 }).await;
         GetOffsetLeft => it.call(GetOffsetLeft { added: Added, group: "group".parse().ok()?, topic: it.new_path(), index: 0 }).await;
         ForgetGroup => it.call(ForgetGroup { added: Added, nonce: nonce(), group: "group".parse().ok()?, root: it.new_path() }).await;
         GetRoster => it.call(GetRoster { added: Added, group: protocol::Fingerprint::of(b"group") }).await;

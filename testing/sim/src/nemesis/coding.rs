@@ -92,7 +92,7 @@ impl Cluster {
         self.may_have_lost_history.set(true);
         self.restore_coordinators(&backup);
         self.accept_loss(client).await;
-        for what in Suspended::ALL {
+        for what in Suspended::ALL.map(|it| it.resumed_by(client.known_level())) {
             eventually("a suspension to end", async || client.change(&Resume(Added, what)).await).await;
         }
     }

@@ -144,7 +144,7 @@ impl Run {
             self.check_that_nothing_is_missed_in_silence(client).await;
         }
         eventually("the lost changes to be made again", async || self.repeat_changes(client).await).await;
-        for what in Suspended::ALL {
+        for what in Suspended::ALL.map(|it| it.resumed_by(client.known_level())) {
             eventually("a suspension to end", async || client.change(&Resume(Added, what)).await).await;
         }
     }

@@ -159,6 +159,7 @@ fn a_group_that_was_behind_when_its_topic_was_moved_is_stopped_until_it_is_reset
             if committed < 3 {
                 assert_eq!(member.committed().await, Err(PolicyViolation), "the group passes unread records");
                 assert_eq!(member.commit(committed).await, Some(PolicyViolation));
+                member.leave_as_outsider().await;
                 assert_eq!(member.commit(STRIDE as i64).await, None);
             }
             assert_eq!(member.committed().await, Ok(STRIDE as i64));

@@ -16,7 +16,8 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::{Request, StrBytes};
 use protocol::RecordNumber;
-use protocol::level::Level;
+use protocol::level::{Added, Level};
+use protocol::messages::recovery::{Resume, Suspended};
 use runtime::sleep;
 use sim_runtime::Machine;
 use tallyfs_sim::{Cluster, KafkaConnection};
@@ -356,6 +357,10 @@ fn restore_under_a_young_group(keeps_its_id: bool, keeps_its_gateway: bool) {
         sleep(10 * SECOND).await;
         crate::rolled_back_coordinators::accept_loss(&client).await;
         sleep(10 * SECOND).await;
+        // Once groups are resumed, only the gateway or the member's id can show that this one is older.
+        if keeps_its_id || keeps_its_gateway {
+            client.change(&Resume(Added, Suspended::Groups(Added))).await.unwrap();
+        }
         if !keeps_its_gateway {
             member.change_gateway(cluster).await;
         }
@@ -363,9 +368,6 @@ fn restore_under_a_young_group(keeps_its_id: bool, keeps_its_gateway: bool) {
             assert_eq!(member.heartbeat().await, Some(UnknownMemberId));
         }
         let offset = Member::join(cluster).await.committed().await.unwrap();
-        if !keeps_its_id && !keeps_its_gateway {
-            return assert_eq!(offset, -1);
-        }
         let from = RecordNumber(offset.try_into().expect("the group has no offset"));
         let records = member.connection.fetch(from, from + 3).await.unwrap();
         assert_eq!(Vec::from_iter(records.into_iter().map(|(_, value)| value)), ["a", "b", "c"]);
@@ -384,7 +386,7 @@ fn a_young_group_whose_members_are_restarted_during_a_restore_skips_nothing() {
 }
 
 #[test]
-fn as_on_kafka_a_young_group_that_loses_its_members_and_its_gateway_during_a_restore_is_new() {
+fn a_young_group_that_loses_its_members_and_its_gateway_during_a_restore_skips_nothing() {
     restore_under_a_young_group(false, false);
 }
 
@@ -429,17 +431,6 @@ fn a_gateway_that_has_not_heard_of_its_successor_undoes_no_commit_of_that_one() 
 }
 
 #[test]
-fn as_on_kafka_a_consumer_that_is_no_member_replaces_a_seek_with_its_next_commit() {
-    tell_of_member(async |_, client, mut member| {
-        member.leave_as_outsider().await;
-        assert_eq!(member.commit(2).await, None);
-        client.seek_consumer("group", PATH, client::Start::Beginning, false).await.unwrap();
-        assert_eq!(member.commit(3).await, None);
-        assert_eq!(client.consumer_info("group", PATH).await.unwrap().place.0, 3);
-    });
-}
-
-#[test]
 fn a_members_session_lasts_while_there_is_no_leader() {
     tell_of_member(async |cluster, _, mut member| {
         cluster.coordinators.iter().for_each(|it| it.machine.pause());
@@ -459,5 +450,19 @@ fn as_on_kafka_a_member_that_has_committed_nothing_has_no_offset_when_it_joins_a
         member.connection.fetch(RecordNumber(3), RecordNumber(4)).await.unwrap();
         member.subscribe(SUBSCRIPTION).await;
         assert_eq!(member.committed().await, Ok(-1));
+    });
+}
+
+#[test]
+fn a_static_member_that_restarts_gets_no_id_that_the_next_gateway_would_not_know() {
+    tell_of_member(async |cluster, _, mut member| {
+        member.leave().await;
+        let join = join_request(SUBSCRIPTION).with_group_instance_id(Some("instance".into()));
+        let joined = member.call(join.clone()).await;
+        let sync = SyncGroupRequest::default().with_group_id(group()).with_member_id(joined.member_id);
+        assert_eq!(member.call(sync.with_generation_id(joined.generation_id)).await.error_code, 0);
+        cluster.coordinators.iter().for_each(|it| cluster.world.network().cut(member.gateway, &it.machine));
+        assert_eq!(member.call(join).await.error_code, NotCoordinator.code());
+        cluster.world.network().heal();
     });
 }

@@ -208,6 +208,7 @@ fn a_group_begins_at_the_start_of_a_partition_that_a_native_writer_added_after_i
         client.remove(PATH, false).await.unwrap();
         write_each(&client, "/queues/0/0", "a").await;
         write_each(&client, "/queues/0/1", "b").await;
+        sleep(5 * SECOND).await;
         client.consumer("group", "/queues/0/0", ConsumeOptions::default()).await.unwrap();
         write_each(&client, "/queues/0/2", "c").await;
         assert_eq!(first_offsets(cluster).await, [Ok(-1), Ok(0)], "the member would skip to the end");
@@ -215,8 +216,9 @@ fn a_group_begins_at_the_start_of_a_partition_that_a_native_writer_added_after_i
 }
 
 #[test]
-fn as_on_kafka_a_group_has_no_offset_in_a_partition_that_was_added_at_level_1() {
+fn a_group_begins_at_the_start_of_each_partition_that_may_have_been_added_at_level_1() {
     tell_stored("level-1-partitions", async |cluster, _, _| {
-        assert_eq!(first_offsets(cluster).await, [Ok(-1), Ok(-1)]);
+        cluster.finalize().await.unwrap();
+        assert_eq!(first_offsets(cluster).await, [Ok(0), Ok(0)]);
     });
 }

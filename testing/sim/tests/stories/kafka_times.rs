@@ -159,3 +159,26 @@ fn a_busy_producer_needs_no_coordinator_when_its_first_permit_ends() {
         cluster.coordinators.iter().for_each(|it| it.machine.resume());
     });
 }
+
+#[test]
+fn a_search_finds_a_record_from_before_level_3_whose_time_was_ahead() {
+    let mut settings = Settings { clients: 2, ..Settings::plain(4 << 20) };
+    settings.cluster.level = protocol::level::Level(2).into();
+    tell_as(Story::on(settings), async |cluster, _, [mut producer, mut searcher]| {
+        let time_ms = now_ms() + 60_000;
+        let ahead = produce_at(&mut producer, time_ms).await;
+        for _ in 0..FILLERS {
+            producer
+                .produce(KafkaClaim::NONE.batch_at(now_ms(), [vec![b'.'; 600_000].into()]))
+                .await
+                .unwrap();
+        }
+        sleep(70 * SECOND).await;
+        assert_eq!(producer.0.list_offset(time_ms).await.unwrap(), Ok(ahead));
+        cluster.finalize().await.unwrap();
+        sleep(10 * SECOND).await;
+        let later = produce_at(&mut producer, now_ms()).await;
+        assert_eq!(searcher.0.list_offset(time_ms).await.unwrap(), Ok(ahead));
+        assert_eq!(searcher.0.list_offset(time_ms + 1).await.unwrap(), Ok(later));
+    });
+}

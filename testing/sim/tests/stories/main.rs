@@ -49,6 +49,7 @@ mod kafka_tokens;
 mod kafka_topics;
 mod kafka_trims;
 mod kafka_uncommitted;
+mod kafka_unread;
 mod kafka_wide_trims;
 mod known_faults;
 mod late_changes;

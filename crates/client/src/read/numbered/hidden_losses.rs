@@ -14,11 +14,8 @@ use crate::{Client, Error, Gap, Opened};
 
 impl Client {
     /// Fails if a consumer that was moved to this number would cross a loss whose leap is behind it.
-    pub(crate) async fn check_no_loss_is_hidden(
-        &self,
-        opened: Opened,
-        from: RecordNumber,
-    ) -> Result<(), Error> {
+    #[doc(hidden)]
+    pub async fn check_no_loss_is_hidden(&self, opened: Opened, from: RecordNumber) -> Result<(), Error> {
         let source = self.source(opened, self.config().timeout);
         let loss = source.hidden_loss(from..RecordNumber(u64::MAX), false).await?;
         loss.map_or(Ok(()), |lost| Err(Gap::Lost(lost).into()))

@@ -31,6 +31,7 @@ mod topics;
 mod trim_limits;
 mod undeleted_rules;
 mod unfinalized;
+mod unread_offsets;
 mod wide_histories;
 mod wide_offsets;
 mod width;

@@ -54,6 +54,8 @@ pub struct Membership {
     members: BTreeMap<MemberId, Member>,
     /// Ids that have been given out, and when each lapses unless somebody joins with it.
     offered: BTreeMap<MemberId, Instant>,
+    /// The members that came from a roster, and have yet to be heard here.
+    unheard: BTreeSet<MemberId>,
     answers: Vec<(Ticket, Answer)>,
     roster: Option<Bytes>,
 }
@@ -231,7 +233,11 @@ impl Membership {
     fn check_member(&self, id: &str, instance: Option<&str>) -> Result<(), ResponseError> {
         match self.members.get(id) {
             Some(member) if instance.is_none() || instance == member.profile.instance.as_deref() => Ok(()),
-            _ if instance.and_then(|it| self.id_of_instance(it)).is_some() => {
+            // The last gateway may have given the instance a newer id than the roster has.
+            _ if instance
+                .and_then(|it| self.id_of_instance(it))
+                .is_some_and(|it| !self.unheard.contains(it)) =>
+            {
                 Err(ResponseError::FencedInstanceId)
             }
             _ => Err(ResponseError::UnknownMemberId),
@@ -244,6 +250,7 @@ impl Membership {
             return Err(ResponseError::IllegalGeneration);
         }
         self.members.get_mut(from.member).expect("it was just found").heard = now;
+        self.unheard.remove(from.member);
         Ok(())
     }
 
@@ -260,6 +267,7 @@ impl Membership {
         if !was_offered {
             self.check_member(&id, profile.instance.as_deref())?;
         }
+        self.unheard.remove(&id);
         let may_repeat = match self.phase {
             Phase::Syncing { .. } => true,
             Phase::Stable => id != self.leader,

@@ -32,6 +32,7 @@ impl Membership {
             generation,
             protocol,
             leader,
+            unheard: members.keys().cloned().collect(),
             members,
             ..Self::default()
         })

@@ -349,3 +349,17 @@ fn a_roster_restores_a_stable_group_whose_silent_members_then_expire() {
     bench.pass(SESSION_S, &[]);
     assert_eq!(bench.group.poll_roster(), Some(Bytes::new()));
 }
+
+#[test]
+fn an_id_that_is_newer_than_the_roster_is_fenced_only_once_the_rosters_member_has_been_heard() {
+    let mut bench = Bench::stable(&[("old", fixed("instance"))]);
+    let roster = bench.group.poll_roster().unwrap();
+    let mut group = Membership::from_roster(bench.now(), &roster).unwrap();
+    let mut beat = |member| {
+        group.handle_heartbeat(bench.now(), Identity { member, instance: Some("instance"), generation: 1 })
+    };
+    assert_eq!(
+        [beat("new"), beat("old"), beat("new")],
+        [Err(UnknownMemberId), Ok(()), Err(FencedInstanceId)]
+    );
+}

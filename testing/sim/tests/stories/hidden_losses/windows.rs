@@ -225,13 +225,15 @@ fn kafka_gives_no_offset_for_a_time_if_a_consumer_would_pass_a_loss_from_there()
 }
 
 #[test]
-fn as_on_kafka_a_seek_beyond_the_offsets_of_a_loss_gets_every_later_offset_and_no_error() {
+fn a_kafka_seek_between_a_leap_and_its_loss_is_told_and_then_gets_every_later_offset() {
     at_level_2(Settings::plain(CHUNK_BYTES)).tell(async |cluster, client| {
         lose_a_record_far_beyond_its_leap(cluster, &client).await;
         let end = client.numbers(PATH).await.unwrap().end;
         let mut kafka = kafka_connection(cluster).await;
         assert!(kafka.fetch(protocol::RecordNumber(0), end).await.is_err());
         let from = protocol::RecordNumber(end.0 - 6);
+        let error = kafka.fetch(from, end).await.map(|records| records.len()).unwrap_err();
+        assert_eq!(error.to_string(), format!("a fetch from {from} gives InvalidRecord"));
         let numbers = kafka.fetch(from, end).await.unwrap().into_iter().map(|(number, _)| number.0);
         assert!(numbers.eq(from.0..end.0));
     });
