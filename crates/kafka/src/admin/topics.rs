@@ -74,7 +74,8 @@ async fn create_one(session: &Session, topic: &CreatableTopic, validate_only: bo
         }
         retention => topics.create(&path, partitions, &configs, retention).await?,
     }
-    topics.forget(&topic.name);
+    // Its first look-up makes the cluster guard its partitions (K5).
+    _ = topics.fresh(&topic.name).await;
     Ok(())
 }
 
