@@ -336,6 +336,8 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [BW12](BW12-an-unreachable-server-counted-as-up.md) | Fixed | In a large cluster, an unreachable idle server counted as up for minutes |
 | [W1293](W1293-a-snapshot-shadowed-another.md) | Fixed | A snapshot took the place of one of the same name higher in the tree |
 | [W1294](W1294-a-stop-below-the-first-number.md) | Fixed | After a restore, `--to-number` gave nothing and exited 0 |
+| [W1297](W1297-drained-with-late-records.md) | Fixed | A server was called drained while it had the only copy of late records |
+| [W1298](W1298-mended-keys-and-null-headers.md) | Fixed | A key that wasn't UTF-8 was changed, and Python gave a null header as empty |
 
 | Hangs and crashes | State | What happened |
 |---|---|---|
@@ -526,6 +528,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H1291](H1291-seals-found-no-room.md) | Fixed | A seal that found no room hid acknowledged records from readers |
 | [H1292](H1292-a-stop-during-a-removal.md) | Fixed | A stop during a removal made the next start rewrite the whole disk |
 | [H1295](H1295-a-snapshot-ended-in-a-void.md) | Fixed | A snapshot that ended within a void was read for ever |
+| [H1296](H1296-copies-to-a-cut-off-rack.md) | Partly open | Copies went to a rack that was cut off, and never to a server under maintenance |
 
 | Security | State | What happened |
 |---|---|---|

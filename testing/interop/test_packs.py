@@ -81,6 +81,8 @@ def test_every_interface_takes_keys_headers_and_the_largest_record(cluster, fs, 
     assert cluster.gateway.post(path, large + b"x", "application/octet-stream").status == 413
     for bad in ["[]", '{"": "x"}']:
         assert cluster.gateway.post(f"{path}?{urlencode({'headers': bad})}", b"x").status == 400
+    latin_1 = cluster.gateway.post(f"{path}?key=M%F6ller", b"x")
+    assert latin_1.status == 400 and "UTF-8" in str(latin_1.json)
     with fs.appender(path) as out:
         out.append(large, key=b"", headers={"trace": "3"})
         out.append("c", headers=[("via", b"a"), ("via", b"b")])
@@ -257,3 +259,8 @@ def test_python_gives_the_other_records_and_then_raises_for_such_a_pack(with_fau
     with pytest.raises(tallyfs.Error, match="stored wrongly"):
         records.extend(record.data for record in fs.read("/file"))
     assert pyarrow.table(fs.scan("/file", allow_gaps=True))["data"].to_pylist() == records == [b"before", b"after"]
+
+
+def test_python_tells_a_null_header_from_an_empty_one(cluster, fs, path):
+    cluster.run("append", path, "--format", "json", input=b'{"data": "YQ==", "headers": [["null", null], ["empty", ""]]}')
+    assert [record.headers for record in fs.read(path)] == [[("null", None), ("empty", b"")]]

@@ -58,6 +58,11 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Parameters<T> 
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
+        // The parser would replace such bytes, and so make different keys or names one.
+        if percent_encoding::percent_decode_str(parts.uri.query().unwrap_or_default()).decode_utf8().is_err()
+        {
+            return Err(Failure::bad("the query isn't UTF-8 once its escapes are decoded; send it in UTF-8"));
+        }
         let Query(parameters) = Query::try_from_uri(&parts.uri).map_err(|rejection| {
             let reason = rejection.body_text().replace("Failed to deserialize", "bad");
             Failure::bad(reason.replace(" field", " parameter").replace(" variant", " value"))

@@ -230,7 +230,7 @@ impl Drop for Record {
     }
 }
 
-type Headers = Vec<(String, Vec<u8>)>;
+type Headers = Vec<(String, Option<Vec<u8>>)>;
 type Fields<'a> = (
     u64,
     u64,
@@ -256,7 +256,11 @@ impl Record {
             number: record.number.map(|number| number.0),
             time: since_1970.map(|time| time.as_secs_f64()),
             key: record.key.as_ref().map(|key| PyBytes::new(py, key).unbind()),
-            headers: record.headers.iter().map(|(name, value)| (name.to_owned(), value.to_vec())).collect(),
+            headers: record
+                .headers
+                .iter_with_nulls()
+                .map(|(name, value)| (name.to_owned(), value.map(<[u8]>::to_vec)))
+                .collect(),
             is_null: record.is_null,
             origin: None,
         }

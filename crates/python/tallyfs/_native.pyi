@@ -26,7 +26,7 @@ class Appender:
 class Record:
     def __new__(
         cls, offset: int, writer: int, seq: int, data: bytes, kind: str,
-        number: int | None = None, time: float | None = None, key: bytes | None = None, headers: list[tuple[str, bytes]] = ...,
+        number: int | None = None, time: float | None = None, key: bytes | None = None, headers: list[tuple[str, bytes | None]] = ...,
         is_null: bool = False,
     ) -> Record: ...
     @property
@@ -46,7 +46,7 @@ class Record:
     @property
     def key(self) -> bytes | None: ...
     @property
-    def headers(self) -> list[tuple[str, bytes]]: ...
+    def headers(self) -> list[tuple[str, bytes | None]]: ...
     @property
     def is_null(self) -> bool: ...
 

@@ -159,7 +159,14 @@ fn describe_drain(
         let disks = catalog.provisional(lease)?.disks.to_vec();
         Some(describe("three holders to confirm a seal", lease.file, disks))
     });
-    leases.chain(seals).take(DRAIN_REASONS_MAX).collect()
+    let reports = server.disks.iter().filter_map(|disk| registry.disk_report(*disk));
+    let late = reports.flat_map(|report| &report.late_replicas).map(|late| {
+        format!(
+            "its late records in {} to be saved and that file removed; `tallyfs status` says how",
+            late.path
+        )
+    });
+    late.chain(leases).chain(seals).take(DRAIN_REASONS_MAX).collect()
 }
 
 pub async fn set_mode(

@@ -341,8 +341,12 @@ impl ChunkMachine {
         let (evidence, cx, is_urgent) = (&self.evidence, step.cx, granted.demand.is_urgent());
         let is_merge = evidence.confirmed.is_empty();
         self.adoptions.should_try_merge &= !is_merge;
-        let target =
-            evidence.choose_target(is_urgent, |disk| self.adoptions.asked_disks().any(|it| it == disk), step);
+        let target = evidence.choose_target(
+            is_urgent,
+            self.failed_copies,
+            |disk| self.adoptions.asked_disks().any(|it| it == disk),
+            step,
+        );
         self.lacks_target = target.is_none();
         let Some(target) = target else {
             step.cancel(granted.turn);

@@ -8,7 +8,7 @@ use super::{Context, SealedChunk, Step};
 use crate::catalog::{Catalog, DiskNumber, Row};
 use crate::repair::disk_status::{DiskStatusTable, Liveness};
 use crate::repair::{ChunkHealth, CopyError, Demand, DemandKind, Redundancy};
-use crate::servers::ReserveShare;
+use crate::servers::{ReserveShare, suits_retry};
 
 pub struct Evidence {
     pub chunk: SealedChunk,
@@ -140,6 +140,7 @@ impl Evidence {
     pub fn choose_target(
         &self,
         is_urgent: bool,
+        earlier_failures: u32,
         is_asked: impl Fn(DiskNumber) -> bool,
         step: &Step,
     ) -> Option<DiskNumber> {
@@ -150,11 +151,11 @@ impl Evidence {
         let place = |is_preferred: &dyn Fn(DiskNumber) -> bool| {
             servers.place_copy(catalog, &self.confirmed, |disk| has_room(disk) && is_preferred(disk))
         };
-        let place_in_reserve = |is_preferred: &dyn Fn(DiskNumber) -> bool| {
+        let place_as_last_resort = |is_preferred: &dyn Fn(DiskNumber) -> bool| {
             let (length, share) = (u64::from(self.chunk.row.digest().length), reserve_share(step));
             let takes_copy =
                 |disk| is_preferred(disk) && servers.takes_copy(disk, written(disk) + length, share);
-            servers.place_copy_in_reserve(catalog, &self.confirmed, &self.chunk.lease_disks, takes_copy)
+            servers.place_copy_as_last_resort(catalog, &self.confirmed, &self.chunk.lease_disks, takes_copy)
         };
         let is_untried = |disk| Some(disk) != self.failed_target;
         // A copy to a disk that is still verifying its own replica would only wait for that. A last copy's holder
@@ -171,12 +172,14 @@ impl Evidence {
         };
         let has_short_disk =
             !self.confirmed.is_empty() && self.chunk.lease_disks.into_iter().any(is_just_short);
-        (has_short_disk.then(|| place(&is_just_short)).flatten())
+        let suits = |disk| is_idle(disk) && suits_retry(catalog, &self.confirmed, earlier_failures, disk);
+        (has_short_disk.then(|| place(&|disk| is_just_short(disk) && suits(disk))).flatten())
+            .or_else(|| place(&suits))
             .or_else(|| place(&is_idle))
             .or_else(|| place(&is_untried))
             .or_else(|| place(&|_| true))
-            .or_else(|| place_in_reserve(&is_idle))
-            .or_else(|| place_in_reserve(&|_| true))
+            .or_else(|| place_as_last_resort(&is_idle))
+            .or_else(|| place_as_last_resort(&|_| true))
     }
 
     /// Returns whether the copy has shown that every holder has failed, and lost the chunk.

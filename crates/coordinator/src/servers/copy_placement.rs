@@ -10,6 +10,13 @@ use crate::catalog::{Catalog, DiskNumber, ServerNumber};
 /// Keeping to them would gain little, and would leave some disks idle during a repair.
 const SMALL_CLUSTER_SERVERS: usize = 4 * RINGS;
 
+/// Whether a copy to `disk` should be tried first, after so many have failed in a row. A rack that is cut off from the other racks'
+/// servers still reaches the leader, and may be the only one that the chunk isn't in. So every second try keeps to the holders' racks.
+pub fn suits_retry(catalog: &Catalog, holders: &[DiskNumber], failures: u32, disk: DiskNumber) -> bool {
+    let rack_of = |disk: DiskNumber| catalog.server(catalog.disk(disk).server).map(|server| &server.rack);
+    failures < 2 || failures % 2 == 1 || holders.iter().any(|holder| rack_of(*holder) == rack_of(disk))
+}
+
 impl ServerRegistry {
     /// Picks a disk for one more copy of a chunk, beside the `holders` that are to stay: on another server, in
     /// another rack if one will do, and in a copyset with them, so that repair doesn't spread chunks over ever more trios of

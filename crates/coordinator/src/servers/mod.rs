@@ -29,6 +29,7 @@ use protocol::{DiskId, Handle, LeaseId};
 use runtime::Instant;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+pub use self::copy_placement::suits_retry;
 use self::copysets::Copysets;
 pub use self::delays::Delays;
 use self::lateness::Lateness;

@@ -36,17 +36,18 @@ impl ServerRegistry {
         Some(report.free_bytes >= bytes + self.reserve_bytes(report) / divisor)
     }
 
-    /// Whether the disk is in service, and can take a copy of `bytes` within that share of its reserve.
+    /// Whether the disk is up and isn't being drained, and can take a copy of `bytes` within that share of its reserve.
     pub fn takes_copy(&self, disk: DiskNumber, bytes: u64, share: ReserveShare) -> bool {
-        let is_in_service = |server| self.states[&server].eligibility != Eligibility::Ineligible;
-        self.disk_entries.get(&disk).is_some_and(|entry| !entry.is_draining && is_in_service(entry.server))
+        let is_usable = |server| self.states[&server].eligibility != Eligibility::Ineligible;
+        self.disk_entries.get(&disk).is_some_and(|entry| !entry.is_draining && is_usable(entry.server))
             && self.disk_report(disk).is_some_and(|report| report.health == DiskHealth::Healthy)
             && self.has_room(disk, bytes, share) == Some(true)
     }
 
-    /// Picks a disk for a copy that [`place_copy`](Self::place_copy) has found none for. It prefers another rack than the
+    /// Picks a disk for a copy that [`place_copy`](Self::place_copy) has found none for, even under maintenance.
+    /// It prefers another rack than the
     /// `holders` have, then the `own` disks of the chunk's lease, and then the most free space.
-    pub fn place_copy_in_reserve(
+    pub fn place_copy_as_last_resort(
         &self,
         catalog: &Catalog,
         holders: &[DiskNumber],
@@ -60,7 +61,8 @@ impl ServerRegistry {
         let from = ServerNumber(runtime::random_below(u64::from(last) + 1) as u32);
         let low = self.low_on_space.range(from..).chain(self.low_on_space.range(..from)).copied();
         let eligible = self.copysets.walk(0, runtime::random()).map(|(server, _)| server);
-        let servers = low.take(SAMPLE_COUNT).chain(eligible.take(SAMPLE_COUNT));
+        let maintained = self.maintained.iter().copied().take(SAMPLE_COUNT);
+        let servers = low.take(SAMPLE_COUNT).chain(eligible.take(SAMPLE_COUNT)).chain(maintained);
         let disks = own.iter().chain(servers.flat_map(|server| &self.states[&server].server.disks));
         let is_apart = |disk: &&DiskNumber| holders.iter().all(|holder| server_of(holder) != server_of(disk));
         let rank = |disk: &&DiskNumber| {

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use client::{Client, Error, ReadOptions};
 use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::{Mode, RepairInfo, SetMode};
 use runtime::{sleep, timeout};
 use tallyfs_sim::{Cluster, Node, Settings, Stop};
 
@@ -120,5 +121,38 @@ fn a_dead_primarys_last_records_are_read_though_every_disk_is_low_on_space() {
         sleep(5 * SECOND).await;
         assert!((10..=11).contains(&count_records(client, PATH).await.unwrap()));
         await_repair(client, |info| info.provisional_seals == 0).await;
+    });
+}
+
+#[test]
+fn a_running_server_under_maintenance_takes_a_seals_third_copy_if_no_other_can() {
+    tell(of_servers(4), async |cluster, client| {
+        append(cluster, client, PATH, 2).await;
+        let replicas = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
+        let fourth = cluster.servers.iter().find(|it| replicas.iter().all(|other| other.addr != it.addr));
+        let mode = Mode::Maintenance { until: runtime::wall_time() + 3600 * SECOND };
+        client.change(&SetMode { addr: fourth.unwrap().addr.clone(), mode }).await.unwrap();
+        replicas[0].stop(Stop::PowerCut);
+        append(cluster, client, PATH, 1).await;
+        await_repair(client, |info| info.provisional_seals == 0).await;
+    });
+}
+
+#[test]
+fn seals_and_repair_do_without_a_rack_that_only_the_leader_can_reach() {
+    tell(of_servers(12), async |cluster, client| {
+        append(cluster, client, PATH, 10).await;
+        let secondary = &cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap())[1];
+        let rack = cluster.servers.iter().position(|it| it.addr == secondary.addr).unwrap() % 3;
+        let machines = |is_inside: bool| {
+            let servers =
+                cluster.servers.iter().enumerate().filter(|(nth, _)| (nth % 3 == rack) == is_inside);
+            Vec::from_iter(servers.map(|(_, server)| server.machine.clone()))
+        };
+        cluster.world.network().partition(&machines(true), &machines(false));
+        secondary.stop(Stop::PowerCut);
+        sleep(20 * SECOND).await;
+        let is_whole = |info: &RepairInfo| info.provisional_seals + info.replication.under_replicated == 0;
+        await_repair(client, is_whole).await;
     });
 }

@@ -9,6 +9,7 @@ use crate::repair::disk_status::Liveness;
 use crate::repair::plan::{self, NO_TARGET};
 use crate::repair::priority::{ChunkHealth, Priority};
 use crate::repair::rebalance::find_rebalance_move;
+use crate::servers::suits_retry;
 
 impl RepairManager {
     pub(super) fn plan_replica(
@@ -35,7 +36,13 @@ impl RepairManager {
         } else {
             let has_room = |disk| self.has_room(context, disk, priority);
             let is_busy = |disk| !self.has_capacity(context, disk, priority);
-            plan::choose_repair_move(catalog, registry, &health, priority, avoided, has_room, is_busy)
+            let choose = |has_room: &dyn Fn(DiskNumber) -> bool| {
+                plan::choose_repair_move(catalog, registry, &health, priority, avoided, has_room, is_busy)
+            };
+            let failures = self.retries.get(&handle).map_or(0, |retry| retry.failures);
+            let up = Vec::from_iter(row.holders.iter().filter(is_up));
+            choose(&|disk| has_room(disk) && suits_retry(catalog, &up, failures, disk))
+                .or_else(|| (failures > 0).then(|| choose(&has_room))?)
                 .ok_or_else(|| Skip::Stuck(NO_TARGET.to_owned()))?
         };
         check_target_is_settled(context, to.target, priority)?;
