@@ -93,7 +93,7 @@ def test_a_key_keeps_its_bytes_while_its_chunk_grows_and_only_finished_chunks_ar
     cluster.run("append", path, input=b"more\n")
     assert [get(s3, it, IfMatch=it["ETag"]) for it in before] == contents
     assert listed(s3, f"{path}.")[-1]["Size"] == before[-1]["Size"] + 5
-    assert listed(s3, f"{path}.", StartAfter=before[-1]["Key"]) == []
+    assert listed(s3, f"{path}.", StartAfter=before[-1]["Key"]) == listed(s3, f"{path}.")[-1:]
     eventually("the first chunk is recorded", lambda: listed(s3, f"{path}.", bucket="finished") == before[:1])
     beyond = before[-1]["Key"].replace(f"{before[-1]['Size']:012}.txt", f"{before[-1]['Size'] + 6:012}.txt")
     as_if_lost = beyond[: -len("000000000000.txt")] + "000000000000.txt"
@@ -143,6 +143,25 @@ def test_a_listing_fails_if_a_file_is_trimmed_before_its_turn_but_not_if_that_wa
     next(listing)
     cluster.run("trim", f"{path}/b", "--before", str(2 << 20), "--yes")
     assert "trimmed between two pages" in refusal(list, listing)[1]
+
+
+def test_a_page_that_ends_in_an_open_chunk_leaves_no_hole_and_start_after_is_only_text(cluster, path):
+    s3 = connect(cluster)
+    for name in "ab":
+        cluster.run("append", f"{path}/{name}", input=b"x\n")
+    listing = iter(pages(s3, f"{path}/", PaginationConfig={"PageSize": 1}))
+    (first,) = next(listing)["Contents"]
+    cluster.run("append", f"{path}/a", input=lines(30_000))
+    assert [it for page in listing for it in page["Contents"]] == listed(s3, f"{path}/b.")
+    assert listed(s3, f"{path}/", StartAfter=first["Key"]) == listed(s3, f"{path}/")
+
+
+def test_the_guides_pattern_for_one_file_takes_no_other(cluster, path):
+    for name in ["clicks", "clicks.1", "clicks.dead"]:
+        cluster.run("append", f"{path}/{name}", input=lines(3))
+    options = {"aws_endpoint_url": cluster.s3, "aws_access_key_id": "any", "aws_secret_access_key": "any", "aws_region": "us-east-1"}
+    pattern = f"s3://now{path}/clicks.{10 * '[0-9]'}-*.txt"
+    assert polars.scan_ndjson(pattern, storage_options=options | {"aws_allow_http": "true"}, credential_provider=None).collect().height == 3
 
 
 def test_conditions_on_time_hold_and_an_object_is_its_only_part(cluster, path):

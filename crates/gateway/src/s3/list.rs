@@ -1,22 +1,20 @@
 //! Both versions of ListObjects. A listing is complete, or it fails.
 
-use std::num::Wrapping;
 use std::sync::Arc;
 
 use axum::extract::State;
 use axum::response::Response;
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use client::objects::ListedChunk;
+use client::objects::{ListedChunk, ListingEnd};
 use client::{Client, Error, Listed};
 use futures::future::ready;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use protocol::messages::layout::Locate;
-use protocol::{ChunkIndex, FileId};
+use protocol::ChunkIndex;
 use runtime::Instant;
 use serde::Serialize;
 
+use super::continuation::{Token, sum_to_come};
 use super::key::{Key, stem};
 use super::names::{self, Name, Seen};
 use super::{NAMESPACE, Target, to_xml, unsupported, xml};
@@ -37,7 +35,7 @@ const PARAMETERS: [&str; 9] = [
 ];
 const KEYS_MAX: usize = 1000;
 /// How many files are located at once, and how many chunks are measured.
-const AT_ONCE: usize = 64;
+pub(super) const AT_ONCE: usize = 64;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
 
 #[derive(Serialize)]
@@ -79,14 +77,18 @@ struct CommonPrefix {
 }
 
 enum Item {
-    Object(Contents),
+    Object(Contents, ListingEnd),
     Directory(String),
 }
 
 impl Item {
+    fn listing_end(&self) -> Option<ListingEnd> {
+        if let Self::Object(_, end) = self { Some(*end) } else { None }
+    }
+
     fn text(&self) -> &str {
         match self {
-            Self::Object(contents) => &contents.key,
+            Self::Object(contents, _) => &contents.key,
             Self::Directory(prefix) => prefix,
         }
     }
@@ -136,22 +138,23 @@ pub async fn handle(
             "a file was moved or removed between two pages of this listing; list it again",
         ));
     }
-    let resumed = seen.and_then(|_| Key::parse(after));
+    let resumed = earlier.as_ref().and_then(|token| token.end);
     let seen = seen.unwrap_or_else(|| Seen::of(&names));
     let files = Vec::from_iter(names.iter().filter_map(|name| Some((name.text.clone(), name.file.clone()?))));
-    let items = items_of(session.client.clone(), names, after, target.is_finished_only());
-    let floor = if Key::parse(after).is_some() { "" } else { after };
+    let items = items_of(session.client.clone(), names, after, resumed, target.is_finished_only());
+    let floor = if resumed.is_some() { "" } else { after };
     let items =
         items.try_filter(|item| ready(item.text().starts_with(prefix) && item.text() > floor)).boxed();
     let (items, is_truncated) =
         deadline.run("measuring the objects", take_page(items, max_keys, soon)).await?;
-    if let Some(last) = resumed {
-        deadline.run("looking for trims", check_untrimmed(&session.client, &last)).await?;
+    if let Some(token) = &earlier {
+        deadline.run("looking for trims", token.check_last_file(&session.client)).await?;
     }
     let last = items.last().filter(|_| is_truncated).map(Item::text);
     let is_version_2 = given("list-type") == Some("2");
-    let checking = starts_to_come(&session.client, files, earlier.as_ref(), last.filter(|_| is_version_2));
-    let starts = deadline.run("looking for trims", checking).await?;
+    let checking = sum_to_come(&session.client, files, earlier.as_ref(), last.filter(|_| is_version_2));
+    let end = items.last().and_then(Item::listing_end);
+    let to_come = deadline.run("looking for trims", checking).await?;
 
     let encoding_type = given("encoding-type").filter(|it| *it == "url");
     let encode = |text: &str| {
@@ -168,97 +171,20 @@ pub async fn handle(
         is_truncated,
         next_continuation_token: last
             .filter(|_| is_version_2)
-            .map(|last| Token { seen, starts, after: last.to_owned() }.encode()),
+            .map(|last| Token { seen, to_come, after: last.to_owned(), end }.encode()),
         next_marker: last.filter(|_| !is_version_2).map(encode),
         contents: Vec::new(),
         common_prefixes: Vec::new(),
     };
     for item in items {
         match item {
-            Item::Object(contents) => {
+            Item::Object(contents, _) => {
                 reply.contents.push(Contents { key: encode(&contents.key), ..contents })
             }
             Item::Directory(prefix) => reply.common_prefixes.push(CommonPrefix { prefix: encode(&prefix) }),
         }
     }
     Ok(to_xml(&reply))
-}
-
-/// The caller may have read the earlier pages' objects already, and so would never learn of a hole after the `last` of them.
-async fn check_untrimmed(client: &Client, last: &Key) -> Result<(), Failure> {
-    let opened = client.open_for_reading(last.file, client.chunk_size().await?).await?;
-    let first_kept = opened.chunk_size.index_of(client.start_offset_of(opened.clone()).await?);
-    if first_kept.0 > last.index.0.saturating_add(1) {
-        return Err(Failure::bad(format!(
-            "{} was trimmed between two pages of this listing; list it again",
-            last.path
-        )));
-    }
-    Ok(())
-}
-
-/// The [`Token::starts`] for a page that ends at `last`. The first page adds up all the later files, and each other page takes
-/// away those that it has reached. So no page asks about every file again, and a trim shows as a remainder at the end.
-async fn starts_to_come(
-    client: &Client,
-    mut files: Vec<(String, Listed)>,
-    earlier: Option<&Token>,
-    last: Option<&str>,
-) -> Result<Wrapping<u64>, Failure> {
-    let place_of =
-        |text: &str| Key::parse(text).map_or_else(|| text.to_owned(), |key| stem(&key.path, key.file));
-    let last = last.map(place_of);
-    let is_to_come = |name: &String| last.as_ref().is_some_and(|last| last < name);
-    let Some(Token { starts, after, .. }) = earlier else {
-        files.retain(|(name, _)| is_to_come(name));
-        return Ok(sum_of_starts(client, files).await?);
-    };
-    let after = place_of(after);
-    files.retain(|(name, _)| after < *name && !is_to_come(name));
-    let rest = starts - sum_of_starts(client, files).await?;
-    if last.is_none() && rest != Wrapping(0) {
-        return Err(Failure::bad(
-            "a file was trimmed between two pages of this listing, before its turn; list it again",
-        ));
-    }
-    Ok(rest)
-}
-
-/// A file's start only rises, so no trim can make up for another.
-async fn sum_of_starts(client: &Client, files: Vec<(String, Listed)>) -> Result<Wrapping<u64>, Error> {
-    let start_of = |(_, file): (String, Listed)| async move {
-        let layout = client.call(&Locate { file: file.id, from: ChunkIndex(u32::MAX), limit: 1 }).await?;
-        Ok(Wrapping(u64::from(file.chunk_size.index_of(layout.start).0)))
-    };
-    let starts = stream::iter(files).map(start_of).buffer_unordered(AT_ONCE);
-    starts.try_fold(Wrapping(0), |sum, start| ready(Ok(sum + start))).await
-}
-
-/// What a page tells the next.
-struct Token {
-    seen: Seen,
-    /// The sum of the first chunks, as of the first page, of the files that the listing has yet to reach.
-    starts: Wrapping<u64>,
-    /// The page's last key or common prefix.
-    after: String,
-}
-
-impl Token {
-    fn encode(&self) -> String {
-        let Self { seen: Seen { newest, hash }, starts, after } = self;
-        BASE64_URL_SAFE_NO_PAD.encode(format!("{} {hash}.{starts} {after}", newest.0))
-    }
-
-    fn parse(token: &str) -> Result<Self, Failure> {
-        let parse = || {
-            let text = String::from_utf8(BASE64_URL_SAFE_NO_PAD.decode(token).ok()?).ok()?;
-            let [newest, sums, after] = Vec::from_iter(text.splitn(3, ' '))[..] else { return None };
-            let (hash, starts) = sums.split_once('.')?;
-            let seen = Seen { newest: FileId(newest.parse().ok()?), hash: hash.parse().ok()? };
-            Some(Self { seen, starts: Wrapping(starts.parse().ok()?), after: after.to_owned() })
-        };
-        parse().ok_or_else(|| Failure::bad("that is not a continuation token of this gateway's"))
-    }
 }
 
 /// Gives up to `max_keys` items, or as many as there are `soon` if that is at least one, and says whether more may follow.
@@ -284,18 +210,24 @@ async fn take_page(
     }
 }
 
-/// A page goes on after the chunk of the last key, and not after that key, or a chunk that has grown would be listed twice.
+/// A `resumed` listing goes on after the chunk of the last key, or a chunk that has grown would be listed twice. A caller's own
+/// `start-after` is only text.
 fn items_of(
     client: Client,
     names: Vec<Name>,
     after: &str,
+    resumed: Option<ListingEnd>,
     is_finished_only: bool,
 ) -> BoxStream<'static, Result<Item, Error>> {
     let last = Key::parse(after).map(|key| (stem(&key.path, key.file), key.index));
     let first_chunk = |name: &Name| match &last {
-        Some((stem, index)) if name.text == *stem => index.0.checked_add(1).map(ChunkIndex),
-        Some((stem, _)) => (name.text > *stem).then_some(ChunkIndex(0)),
-        None => (name.text.as_str() > after || after.starts_with(&name.text)).then_some(ChunkIndex(0)),
+        Some((stem, index)) if name.text == *stem => {
+            index.0.checked_add(resumed.is_some().into()).map(|from| (ChunkIndex(from), resumed))
+        }
+        Some((stem, _)) => (name.text > *stem).then_some((ChunkIndex(0), None)),
+        None => {
+            (name.text.as_str() > after || after.starts_with(&name.text)).then_some((ChunkIndex(0), None))
+        }
     };
     let wanted = Vec::from_iter(names.into_iter().filter_map(|name| Some((first_chunk(&name)?, name))));
     let located =
@@ -308,13 +240,13 @@ fn items_of(
 async fn locate(
     client: Client,
     name: Name,
-    from: ChunkIndex,
+    (from, end): (ChunkIndex, Option<ListingEnd>),
     is_finished_only: bool,
 ) -> Result<BoxStream<'static, Result<Unmeasured, Error>>, Error> {
     let Some(file) = name.file.map(Arc::new) else {
         return Ok(stream::iter([Ok(Unmeasured::Directory(name.text))]).boxed());
     };
-    let mut pages = client.chunk_pages(file.id, file.chunk_size, from, is_finished_only).await?;
+    let mut pages = client.chunk_pages(file.id, file.chunk_size, from, is_finished_only).await?.up_to(end);
     let first = pages.next().await?;
     let rest =
         stream::try_unfold(
@@ -333,16 +265,18 @@ async fn measure(unmeasured: Unmeasured) -> Result<Option<Item>, Error> {
         Unmeasured::Chunk(file, chunk) => (file, chunk),
         Unmeasured::Directory(prefix) => return Ok(Some(Item::Directory(prefix))),
     };
+    let end = chunk.listing_end();
     let Some(object) = chunk.measure().await?.filter(|object| object.bytes > 0 || object.check().is_err())
     else {
         return Ok(None);
     };
     let key = Key { path: file.path.clone(), file: file.id, index: object.index(), bytes: object.bytes };
-    Ok(Some(Item::Object(Contents {
+    let contents = Contents {
         key: key.to_string(),
         last_modified: humantime::format_rfc3339_seconds(object.time).to_string(),
         e_tag: key.etag(&object),
         size: key.size(),
         storage_class: "STANDARD",
-    })))
+    };
+    Ok(Some(Item::Object(contents, end)))
 }

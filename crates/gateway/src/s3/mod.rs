@@ -1,5 +1,6 @@
 //! The read-only S3 port, which serves files as objects of lines. `docs/guide/s3.md` is the contract.
 
+mod continuation;
 mod get;
 mod key;
 mod list;

@@ -8,7 +8,7 @@ use protocol::messages::namespace::Opened;
 use protocol::{Chunk, ChunkIndex, ChunkSize, ClusterId, FileId, Lease, LeaseId, Offset, Version};
 
 use crate::read::locate::Locator;
-use crate::read::plan::{Extent, ReadPlan};
+use crate::read::plan::{Extent, ExtentEnd, ReadPlan};
 use crate::read::source_file::SourceFile;
 use crate::read::visibility::ReadMode;
 use crate::{Client, Error};
@@ -23,6 +23,17 @@ pub struct ListedChunk {
     /// The file's start, and its last amendment.
     pub(super) origin: Offset,
     pub(super) amended: Version,
+    /// The file's version when its listing began.
+    pub(super) first_version: Version,
+}
+
+/// How far a listing of a file goes. A later page keeps to it, or would give newer records of a writer without their predecessors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ListingEnd {
+    /// No later lease holds anything that was acknowledged before the listing began.
+    pub version: Version,
+    /// An open lease that has been listed up to a commit mark within a chunk.
+    pub cut_lease: Option<Version>,
 }
 
 #[derive(Clone)]
@@ -42,11 +53,17 @@ pub struct ChunkPages {
     next: Option<ChunkIndex>,
     page_chunks: u32,
     is_finished_only: bool,
-    /// No later lease holds anything that was acknowledged before the listing began.
-    first_version: Option<Version>,
+    end: Option<ListingEnd>,
 }
 
 impl ListedChunk {
+    /// What a listing that stops at this chunk needs in order to [go on](ChunkPages::up_to).
+    pub fn listing_end(&self) -> ListingEnd {
+        let cut = self.stored().ok().filter(|(extent, _)| extent.ending != ExtentEnd::EndOfChunk);
+        let cut_lease = cut.map(|(extent, _)| extent.replicas.handle.lease.version);
+        ListingEnd { version: self.first_version, cut_lease }
+    }
+
     pub(super) fn stored(&self) -> Result<(Extent, Option<u64>), Error> {
         match &self.contents {
             Contents::Stored { extent, recorded_bytes } => Ok((extent.clone(), *recorded_bytes)),
@@ -76,7 +93,7 @@ impl Client {
             next: Some(from),
             page_chunks: u32::MAX,
             is_finished_only,
-            first_version: None,
+            end: None,
         })
     }
 }
@@ -86,6 +103,11 @@ pub(super) fn opened(cluster: ClusterId, file: FileId, chunk_size: ChunkSize, am
 }
 
 impl ChunkPages {
+    /// Goes on with an earlier listing, if there was one.
+    pub fn up_to(self, end: Option<ListingEnd>) -> Self {
+        Self { end, ..self }
+    }
+
     /// The chunk at which the listing begins, if there is one.
     pub async fn only_first(mut self) -> Result<Option<ListedChunk>, Error> {
         let wanted = self.next;
@@ -110,15 +132,16 @@ impl ChunkPages {
     async fn page_from(&mut self, from: ChunkIndex) -> Result<Vec<ListedChunk>, Error> {
         let layout = self.source.locate(from, self.page_chunks).await?;
         self.locator.handle_version(layout.version);
-        let first_version = *self.first_version.get_or_insert(layout.version);
+        let ListingEnd { version: first_version, cut_lease } =
+            *self.end.get_or_insert(ListingEnd { version: layout.version, cut_lease: None });
+        let is_wanted = |lease: LeaseId| lease.version <= first_version && Some(lease.version) != cut_lease;
         let is_finished_only = self.is_finished_only;
         // A request for one chunk waits for no other.
         let is_one = self.page_chunks == 1;
-        let must_have = |lease: LeaseId, index| {
-            !is_finished_only && lease.version <= first_version && (!is_one || index <= from)
-        };
+        let must_have =
+            |lease: LeaseId, index| !is_finished_only && is_wanted(lease) && (!is_one || index <= from);
         let mut found = BTreeMap::new();
-        for chunk in &layout.chunks {
+        for chunk in layout.chunks.iter().filter(|chunk| is_wanted(chunk.handle.lease)) {
             let index = chunk.handle.index;
             if !chunk.provisional {
                 found.extend(self.recorded(chunk).map(|contents| (index, contents)));
@@ -147,7 +170,14 @@ impl ChunkPages {
         let (source, origin, amended) = (&self.source, layout.start, *layout.amended);
         Ok(found
             .into_iter()
-            .map(|(index, contents)| ListedChunk { source: source.clone(), index, contents, origin, amended })
+            .map(|(index, contents)| ListedChunk {
+                source: source.clone(),
+                index,
+                contents,
+                origin,
+                amended,
+                first_version,
+            })
             .collect())
     }
 

@@ -16,7 +16,7 @@ use protocol::verdict::{DeadTotals, VerdictRun};
 use protocol::{ChunkIndex, Fingerprint, Offset};
 
 use self::chunks::Contents;
-pub use self::chunks::{ChunkPages, ListedChunk};
+pub use self::chunks::{ChunkPages, ListedChunk, ListingEnd};
 pub use self::reader::ObjectReader;
 use super::plan::Extent;
 use crate::Error;
