@@ -23,11 +23,12 @@ None but the chosen one was built. The others were rejected by reasoning.
 
 Primaries' stamps err on the late side, by a heartbeat's journey, so the cut lies 25 ms after the asking. The leader's time is known only to within one call, and a resend's stamp only to its second.
 
-A follower counts a record in doubt as new, since a skip is worse than an older record. `latest`, a seek and a cursor at the end count it as old, since a job that ends there needs every acknowledged record.
+A follower and a seek count a record in doubt as new, since a skip is worse than an older record. `latest` and a cursor at the end count it as old, since a job that ends there needs every acknowledged record.
 A lease that is granted after the file's first list is new whatever its stamps say. That covers the resends of an ordinary failover.
 
 ## The limits
 
+- In a wide file, `latest` still passes [a new record that is numbered before an old one](bugs/W1352-latest-in-a-wide-file.md).
 - A start by stamps is as good as the stamps. A step of the cluster's time during the wait moves it by as much.
 - A lease that has been skipped is passed only if the file's first list came within half a second. Otherwise it may have acknowledged new records, and the start waits for its seal.
 - A read of the last records that doesn't follow still takes the marks whenever they come, since it owes the newest records and nothing after them.

@@ -3316,3 +3316,13 @@ These asserted a skip as right. This has had no independent check.
 | `a_group_that_was_behind_when_its_topic_was_moved…` | That the reset comes from outside the group. A member's commit used to do |
 
 `a_group_begins_at_the_start_of_a_partition_that_a_native_writer_added_after_its_consumer` now waits for the older partition's record to be reported, since an unreported one counts as new.
+
+## A stop at a resend after a trim of a skipped lease
+
+Seed 2473921764 of 0.4.0 failed in `may_follow_trimmed_lease`. A reader that resumed from a number stopped with `MayRepeat` at a resend whose first copy may have been in a skipped lease, which a trim had taken. That stop is right.
+The checker accepted it only if a catalog still had the trim's leap, but the same trim drops that leap unless a lower number is stored. It now goes by its own record of the trimmed range alone, which was its other condition.
+`a_trim_of_a_skipped_lease_stops_a_resumed_reader_at_a_resend_and_the_checkers_accept_that` is that seed as a story. This has had no independent check.
+
+`kafkas_latest_is_above_an_old_record_that_is_numbered_after_a_new_one` asserted the exact number, and so [W1352](bugs/W1352-latest-in-a-wide-file.md) as right. It now asserts only that the old record is below `latest`, and a marked test demands the rest.
+
+`test_a_key_keeps_its_bytes_while_its_chunk_grows_and_only_finished_chunks_are_finished` asserted that `start-after` leaves out a grown chunk's new key, which is [W1354](bugs/W1354-holes-between-a-listings-pages.md). It now demands that key.

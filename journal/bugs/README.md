@@ -324,6 +324,9 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W1349](W1349-no-frame-at-offset.md) | Fixed | A reader stopped with "the file has no frame at offset" |
 | [W1350](W1350-false-successes-of-tail-and-append.md) | Fixed | `tail` and `append` hid what a signal had cut short |
 | [W1351](W1351-edges-of-http-and-s3.md) | Fixed | S3 ignored conditions on time, and a follower with a stop was silent |
+| [W1352](W1352-latest-in-a-wide-file.md) | **Partly open** | Kafka's `latest` passes a new record of a wide file that is numbered before an old one |
+| [W1353](W1353-kafkas-log-hides-what-a-trim-left.md) | **Open** | Kafka's log of a trimmed wide file hides records that native readers get |
+| [W1354](W1354-holes-between-a-listings-pages.md) | Fixed | An S3 listing had holes between its pages |
 | [W1020](W1020-splits-after-a-silent-loss.md) | Fixed | A job of splits repeats a record after all three disks lose it |
 | [W1100](W1100-an-offset-that-readers-pass.md) | Fixed | At level 2, a retried Kafka batch in a wide file was acknowledged at the offset of the copy that readers pass |
 | [W1371](W1371-dead-letters-followed-a-moved-file.md) | Fixed | Dead letters went to a file that had been moved aside |
@@ -499,6 +502,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H870](H870-a-put-back-record-taken-for-a-cut.md) | Fixed | A reader by number took a record that was put back for a cut one |
 | [H882](H882-a-new-stream-reported-an-old-trim.md) | Fixed | A new Spark stream with `since` reported a trim that came before it |
 | [H891](H891-followers-gave-up-at-their-start.md) | Fixed | A follower that started while a seal waited gave up |
+| [H1355](H1355-a-needless-stop-at-a-put-back-copy.md) | Fixed | A reader from a time stopped at a resend whose first copy it had read |
 | [H895](H895-a-reader-outlives-its-runtime.md) | Fixed | A reader panicked once its first tokio runtime had ended |
 | [H896](H896-an-archived-file-stops-a-stream.md) | **Open** | Archiving a file beyond its token's path stops a Spark stream |
 | [H901](H901-a-moment-without-a-coding-rule.md) | **Partly open** | A moment without a coding rule filled the disks for good |

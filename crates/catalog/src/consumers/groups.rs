@@ -181,14 +181,14 @@ impl Catalog {
     }
 
     /// What the leader proposes for a group's commit of `place`. Below level 4, a place among a wide file's trimmed numbers would
-    /// excuse their trim. The number before the file's first is as far out of range, and excuses nothing.
+    /// excuse their trim. The number before the file's first, if there is one, is as far out of range, and excuses nothing.
     pub fn place_for_group(&self, file: FileId, place: RecordNumber) -> RecordNumber {
         let numbers = self.file_numbers(file);
         let gaps = numbers.first..self.forced_gaps_from(file).unwrap_or(numbers.trimmed_below);
         if self.has(Feature::CheckedPlaces) || !gaps.contains(&place) || self.has_leap_among(file, &gaps) {
             return place;
         }
-        RecordNumber(numbers.first.0.saturating_sub(1))
+        numbers.first.0.checked_sub(1).map_or(place, RecordNumber)
     }
 
     /// Unlike a seek, this takes a number that has been trimmed, since a member may commit records that it fetched before the trim.

@@ -175,7 +175,7 @@ impl Client {
         let number = match to {
             Start::Beginning => None,
             Start::Time(time) => Some(self.number_at_time_of(named.opened.clone(), time).await?),
-            Start::End => Some(self.end_at_of(named.opened.clone(), &asked).await?),
+            Start::End => Some(self.start_at_of(named.opened.clone(), &asked).await?),
             Start::Number(number) => match named.end().await? {
                 end if end < number => {
                     return Err(Error::Invalid(format!(

@@ -5,12 +5,11 @@ use std::time::SystemTime;
 use protocol::frame::{Header, Kind};
 use protocol::level::Feature;
 use protocol::messages::kafka_batches::NextSequences;
-use protocol::messages::numbers::LeapCause;
 use protocol::messages::places::SETTLING_DELAY;
 use protocol::{FileId, Offset, RecordNumber, TimeOfDay};
 
 use super::frames;
-use super::one_number::{header_at, offsets_from, runs_from};
+use super::one_number::{header_at, offsets_from};
 use crate::Cluster;
 use crate::wire_state::WireState;
 
@@ -85,14 +84,11 @@ pub(crate) fn may_repeat(cluster: &Cluster, id: FileId, offset: Offset, resumed_
 }
 
 /// Whether a first copy of the record at `offset` may have gone with a trim that took a skipped lease. Such a trim waits for no
-/// verdict (W8), and leaves a leap.
+/// verdict (W8). Its leap is no evidence, since it goes at once unless a lower number is still stored.
 pub(crate) fn may_follow_trimmed_lease(cluster: &Cluster, id: FileId, offset: Offset) -> bool {
     let start = cluster.wire_state.borrow_mut().file(id).shown_start();
     let end = super::trimmed_leases::end_of_last(cluster, id);
-    let catalogs = cluster.catalogs.all();
-    let mut leaps = catalogs.iter().flat_map(|(_, catalog)| runs_from(catalog, id, RecordNumber(0)).1);
     earliest_copy(cluster, id, offset).is_some_and(|bound| bound < start.min(end))
-        && leaps.any(|leap| leap.cause == LeapCause::TrimmedLease)
 }
 
 pub(crate) fn may_be_late(cluster: &Cluster, id: FileId, offset: Offset) -> bool {

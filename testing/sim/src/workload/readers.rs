@@ -53,7 +53,12 @@ impl Cluster {
         FileReader::new(self, &self.operator_client(), file.clone()).scan(from, None).await
     }
 
-    /// The same from a bare offset, which must be refused if and only if it is ambiguous.
+    /// Panics unless a reader's error is true.
+    pub fn check_reader_error(&self, file: &QueueFile, error: &Error) {
+        FileReader::new(self, &self.operator_client(), file.clone()).check_error(error);
+    }
+
+    /// The same as [`scan`](Self::scan) from a bare offset, which must be refused if and only if it is ambiguous.
     pub async fn scan_from(&self, file: &QueueFile, from: Offset) -> Result<(), Error> {
         FileReader::new(self, &self.operator_client(), file.clone()).scan_from(from, None).await
     }

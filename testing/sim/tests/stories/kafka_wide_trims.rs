@@ -117,6 +117,17 @@ fn a_group_that_the_trim_has_overtaken_is_told_whoever_has_fetched_its_offset_an
 }
 
 #[test]
+#[should_panic(expected = "Kafka's log hides")] // Known bug W1353
+fn the_log_has_every_record_that_a_trim_has_left() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        fill(cluster, &client, &mut gateway).await;
+        let (first, _) = trim(cluster, &client).await;
+        let earliest = gateway.0.list_offset(-2).await.unwrap();
+        assert_eq!(earliest, Ok(RecordNumber(first)), "Kafka's log hides stored records");
+    });
+}
+
+#[test]
 fn neither_a_seek_nor_a_commit_among_the_gaps_excuses_their_trim() {
     for level in [Level(3), Level::NEWEST] {
         tell_at(level, async move |cluster, client, [mut gateway, _]| {
@@ -128,10 +139,12 @@ fn neither_a_seek_nor_a_commit_among_the_gaps_excuses_their_trim() {
             }
             assert_eq!(seek(start).await, Ok(RecordNumber(start)));
 
+            // Below level 4 the leader stores the number before the first, which there may not be.
+            let Some(expected) = first.checked_sub((level < Level::NEWEST).into()) else { return };
             let mut member = Member::join(cluster).await;
             assert_eq!(member.commit(first.cast_signed()).await, None);
             let committed = member.committed().await.unwrap().cast_unsigned();
-            assert_eq!(committed, if level == Level::NEWEST { first } else { first - 1 });
+            assert_eq!(committed, expected);
             expect_out_of_range(&mut gateway, committed).await;
             assert!(client.consumer_info(&group(), PATH).await.unwrap().is_overtaken);
         });

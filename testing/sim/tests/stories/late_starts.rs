@@ -140,7 +140,6 @@ fn followers_that_start_during_a_failover_begin_at_the_failed_leases_end() {
     });
 }
 
-/// Neither can pass old records, so both begin just after the last of those.
 #[test]
 fn kafkas_latest_and_a_seek_skip_nothing_that_a_wide_file_takes_while_they_wait_for_a_seal() {
     for delay in [SECOND / 100, 7 * SECOND] {
@@ -167,9 +166,9 @@ fn kafkas_latest_and_a_seek_skip_nothing_that_a_wide_file_takes_while_they_wait_
     }
 }
 
-/// No number divides the old records from the new, and a job that ends at `latest` must have all the old ones.
-#[test]
-fn kafkas_latest_is_above_an_old_record_that_is_numbered_after_a_new_one() {
+/// An old record is numbered after a new one, so no number divides them. `check` gets what Kafka's consumers get from `latest`
+/// and up to it, and what a native consumer gets after a seek to the end.
+fn start_between_interleaved_records(check: fn([&str; 3])) {
     let settings = Settings { disks_by_server: vec![1; 9], clients: 2, ..Settings::plain(CHUNK_BYTES) };
     tell_as(Story::on(settings), async move |cluster, client, [mut gateway, _]| {
         let [first, last] = &widen(&client).await;
@@ -183,9 +182,27 @@ fn kafkas_latest_is_above_an_old_record_that_is_numbered_after_a_new_one() {
             sleep(SECOND * 3 / 2).await;
             heal_and_lose_heartbeats(cluster);
         };
-        let (latest, ()) = tokio::join!(gateway.0.list_offset(-1), appending);
-        assert_eq!(latest.unwrap(), Ok(RecordNumber(end + 2)));
-        assert_eq!(gateway.consume(end, end + 2).await.unwrap(), "no");
+        let seeking = client.seek_consumer("late", PATH, Start::End, true);
+        let (latest, place, ()) = tokio::join!(gateway.0.list_offset(-1), seeking, appending);
+        let both = gateway.consume(end, end + 2).await.unwrap();
+        let (before_latest, from_latest) = both.split_at((latest.unwrap().unwrap().0 - end) as usize);
+        check([from_latest, before_latest, &both[(place.unwrap().0 - end) as usize..]]);
+    });
+}
+
+/// A job that ends at `latest` must have all the old records, and a consumer must skip no new one.
+#[test]
+fn kafkas_latest_is_above_an_old_record_that_is_numbered_after_a_new_one_and_a_seek_is_below_both() {
+    start_between_interleaved_records(|[_, before_latest, from_seek]| {
+        assert!(before_latest.ends_with('o') && from_seek.contains('n'), "{before_latest}, {from_seek}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a consumer from `latest` skips")] // Known bug W1352
+fn kafkas_latest_is_below_a_new_record_that_is_numbered_before_an_old_one() {
+    start_between_interleaved_records(|[from_latest, ..]| {
+        assert!(from_latest.contains('n'), "a consumer from `latest` skips the new record");
     });
 }
 

@@ -259,3 +259,24 @@ fn a_follower_that_is_behind_in_one_lease_reads_it_faster_than_one_connection_co
         });
     }
 }
+
+/// The same trim drops its own leap from a narrow file, so the checkers can't go by that.
+#[test]
+fn a_trim_of_a_skipped_lease_stops_a_resumed_reader_at_a_resend_and_the_checkers_accept_that() {
+    crate::hidden_losses::story::usual().tell(async |cluster, client| {
+        let writer = client.appender(PATH).await.unwrap();
+        write(cluster, &writer, 1).await;
+        let lease = leases(cluster, &client).await.remove(0);
+        let servers = cluster.replicas(&lease);
+        servers.iter().for_each(|it| it.stop(Stop::PowerCut));
+        let resend = write(cluster, &writer, 1).await;
+        crate::hidden_losses::story::forget(&client, &servers).await;
+        trim(cluster, &client, cluster.chunk_size().start_of(lease.limit)).await;
+
+        let from = Start::Number(client.numbers(PATH).await.unwrap().start);
+        let mut reader = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
+        let stop = reader.next().await.unwrap_err();
+        assert_eq!(stop, Error::MayRepeat { offset: resend });
+        cluster.check_reader_error(&cluster.files()[0], &stop);
+    });
+}

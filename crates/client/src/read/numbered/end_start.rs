@@ -20,7 +20,7 @@ use crate::read::visibility::ReadMode;
 /// A wide file may have no one such number, since one lease's new records can be numbered before another's old ones.
 pub struct NumberedEnd {
     /// No record that was appended after the moment has a lower number.
-    first_new: RecordNumber,
+    pub first_new: RecordNumber,
     /// In order, the higher numbers whose records are older.
     older: Vec<Range<RecordNumber>>,
     /// The file's numbers, as of a trim that has taken no new record, or has been named as a gap.

@@ -67,6 +67,12 @@ impl Client {
         Ok(source.numbered_end_at(asked, InDoubt::Old).await?.after_old())
     }
 
+    /// The lowest number of any record that was appended after a moment. On a wide file, some older records may follow it.
+    pub(crate) async fn start_at_of(&self, opened: Opened, asked: &Moment) -> Result<RecordNumber, Error> {
+        let source = self.source(opened, self.config().timeout);
+        Ok(source.numbered_end_at(asked, InDoubt::New).await?.first_new)
+    }
+
     #[doc(hidden)]
     pub async fn numbers_of(&self, opened: Opened) -> Result<Range<RecordNumber>, Error> {
         let source = self.source(opened, self.config().timeout);

@@ -39,6 +39,7 @@ fn follow_through_four_reopenings(story: &Story) {
         assert!(seed < 12, "too few of the power cuts left a primary ahead");
         let was_ahead = story.clone().seed(seed).tell(async |cluster, client| {
             client.set_width_limits(PATH, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
+            let since = Start::Time(runtime::wall_time() - SECOND);
             let until = runtime::now() + 2 * SECOND;
             let patience = [SECOND / 2, 60 * SECOND].into_iter().cycle();
             let writers =
@@ -88,6 +89,9 @@ fn follow_through_four_reopenings(story: &Story) {
 
             assert!(!was_stopped && (is_reopened || !is_ahead), "no seal was reopened");
             let all = read_sequences(&client, ReadOptions::default(), Sequences::new()).await.unwrap();
+            // Such a reader's head begins beyond the first leases, though it has yet to read them.
+            let from_a_time = ReadOptions { from: since, ..ReadOptions::default() };
+            assert_eq!(read_sequences(&client, from_a_time, Sequences::new()).await.as_ref(), Ok(&all));
             cursors.push((had, saved(&follower)));
             for (had, cursor) in cursors {
                 let mut read = read_sequences(&client, resuming(&cursor), had.clone()).await;
