@@ -124,7 +124,7 @@ fn a_commit_beyond_the_end_is_refused_during_a_failover_too() {
     }
 }
 
-/// The catalog counts none of the second records while the primaries' reports are held up.
+/// The listing waits until the catalog has counted the first file's second record. It never hears of the other's.
 #[test]
 fn no_listing_of_a_directory_shows_a_lag_of_0_that_it_has_not_confirmed() {
     let settings = tallyfs_sim::Settings { disks_by_server: vec![1; 12], ..plain() };
@@ -139,15 +139,13 @@ fn no_listing_of_a_directory_shows_a_lag_of_0_that_it_has_not_confirmed() {
         assert_eq!(count_to_the_end(open(&client, "/d/a", false).await).await, Ok(1));
         let batch = next(&mut open(&client, "/d/b", false).await).await;
         runtime::sleep(2 * SECOND).await;
-        primaries.iter().for_each(|it| story::stop_reports(cluster, it));
-        for path in ["/d/a", "/d/b"] {
-            append(&client, path, 1).await;
+        story::stop_reports(cluster, &primaries[1]);
+        for path in ["/d/b", "/d/a"] {
+            client.appender(path).await.unwrap().append("late").await.unwrap().await.unwrap();
         }
         let meanwhile = async {
-            runtime::sleep(SECOND / 10).await;
+            runtime::sleep(SECOND / 100).await;
             batch.commit().await.unwrap();
-            story::heal_and_lose_heartbeats(cluster);
-            story::stop_reports(cluster, &primaries[1]);
         };
         let (listed, ()) = tokio::join!(client.list_consumers("/d"), meanwhile);
         assert_eq!(Vec::from_iter(listed.unwrap().iter().map(|it| it.lag_records)), [1, 1]);
