@@ -3326,3 +3326,5 @@ The checker accepted it only if a catalog still had the trim's leap, but the sam
 `kafkas_latest_is_above_an_old_record_that_is_numbered_after_a_new_one` asserted the exact number, and so [W1352](bugs/W1352-latest-in-a-wide-file.md) as right. It now asserts only that the old record is below `latest`, and a marked test demands the rest.
 
 `test_a_key_keeps_its_bytes_while_its_chunk_grows_and_only_finished_chunks_are_finished` asserted that `start-after` leaves out a grown chunk's new key, which is [W1354](bugs/W1354-holes-between-a-listings-pages.md). It now demands that key.
+
+The simulator's scan by windows accepted `Lost` for a lost history only from a read with a stop, which is [W1342](bugs/W1342-since-passed-a-lost-history.md). It now accepts it from the last window too, for the same exact range.

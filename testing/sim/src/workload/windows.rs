@@ -117,9 +117,7 @@ impl FileReader<'_> {
                 Err(Error::Invalid(_)) if self.cluster.has_stepped_coordinators_clock.get() => continue,
                 Err(Error::WindowTrimmed) if self.may_be_trimmed(from, until, start_now) => return Ok(()),
                 Err(Error::Lost { from: start, to: end })
-                    if matches!(from, Start::Time(_))
-                        && until.is_some()
-                        && self.is_lost_history(start..end) =>
+                    if matches!(from, Start::Time(_)) && self.is_lost_history(start..end) =>
                 {
                     return Ok(());
                 }
