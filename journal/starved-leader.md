@@ -1,5 +1,7 @@
 # A leader that is starved of CPU
 
+This describes the first rule. [The last section](#keeping-up-and-not-a-fifth-of-a-core) has the one that replaced it in 0.5.0.
+
 What was chosen: a leader whose timers run late measures how much CPU time its process can get, by computing flat out for up to a second. If that is under
 a fifth of a core, it has the other members do the same, and transfers leadership to one that gets over four times as much.
 The code is [`starvation.rs`](../crates/consensus/src/starvation.rs).
@@ -37,3 +39,25 @@ and none slower than 100 ms, so the front never counted as silent. The story now
 | The client times its routine checks, which the front answers by itself | Chosen. After four slow ones in a row it times another follower, and moves if that is four times as quick. The wait doubles after each comparison, so a crowd or a distant client makes few handshakes |
 
 It hasn't been measured on real processes.
+
+## Keeping up, and not a fifth of a core
+
+A leader with 23% of its time stayed through a collapse ([H1430](bugs/H1430-a-slow-leader-kept-leading.md)). Now a leader is behind if a quarter of its probes in 1.5 s are 10 ms late. It then asks one follower at a time to compute
+flat out for 0.4 s. If one gets half as much again as the leader has been using, both measure at once, twice, and a follower that wins both times takes over.
+
+Only the chosen options were built. The others fail by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Drop the threshold, and go on measuring one core | A leader that is stopped half of the time on three cores gets over one core, and ties with every follower |
+| Spin several tasks | Their threads may be waiting for the catalog's locks, so a flood would lower the leader's share and pass the lead round |
+| Spin up to four threads of their own | Chosen. A leader that gets 2.7 cores or more never hands over, whatever it needs |
+| Measure all followers at once | Those on one machine compete, and the whole quorum is slowed |
+| An advantage below 1.5 | An idle member begins with a whole quota, which adds up to a quarter over four periods |
+| Always wait 20 s after a search that found nobody | Starvation that began then would go unseen. The wait ends if the leader catches up, or its use of CPU falls by a third |
+| Bar a slow member from the next election | It may have the only log that can win. So for a minute it stands only after 2.25 s with no leader. A transfer can still choose it, and it then hands over again |
+
+A follower of 0.4.0 reports at most one core, so it takes over only from a leader with under two thirds of one.
+
+On real processes, an unoptimised build with 100 light writers on two cores had a new leader 3.3 s after the old one was cut to 23% of its time. That is one run.
+The comparison with 0.4.0 under 10,000 clients has not been made: its one attempt ran out of time while building.

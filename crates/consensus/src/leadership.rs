@@ -344,10 +344,11 @@ impl<M: StateMachine> Member<M> {
                 tracing::warn!(term = ballot.term, "this coordinator can't reach a quorum, and stops leading");
             }
             never = term.run_read_index_rounds() => match never {},
-            never = self.step_down_if_starved() => match never {},
+            never = self.step_down_if_starved(&term) => match never {},
             never = serving => match never {},
         }
         drop(lost_on_drop);
+        self.peers.candidacy.lock().note_leader(runtime::now());
         self.leadership.send_replace(None);
         term.step_down().await;
     }

@@ -137,11 +137,11 @@ pub struct MemberStatus {
     pub renewal_ages: Hint<3, Option<RenewalAges>>,
 }
 
-/// Has a member compute flat out for up to a second, to see how much CPU time it can get.
+/// Has a member compute flat out for a moment, to see how much CPU time it can get.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MeasureCpu;
 
-/// In thousandths of one core, and at most a whole one.
+/// In thousandths of one core. A member of release 0.4.0 tries for only one core, and so may understate its share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CpuShare(pub u32);
 

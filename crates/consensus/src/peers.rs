@@ -20,6 +20,7 @@ use crate::messages::{
 use crate::raft_types::{Ballot, EntryId, RaftId, Vote};
 use crate::renewals::{RenewalAges, Renewals};
 use crate::reply_expiry::{QuorumReplies, QuorumReply};
+use crate::starvation::Candidacy;
 use crate::storage::Log;
 use crate::witnesses::HistoryVerdict;
 
@@ -83,6 +84,7 @@ pub struct Peers {
     pub renewals: Arc<Renewals>,
     /// The last index that Raft has been asked to purge. It puts that off while it is sending a follower any of it.
     pub purge_wanted: Mutex<Option<u64>>,
+    pub candidacy: Mutex<Candidacy>,
     /// Pre-votes are refused until then, since the election that this member last voted in may still be waiting for
     /// disks.
     voting_until: Mutex<Instant>,
@@ -111,6 +113,7 @@ impl Peers {
             quorum_replies: Mutex::default(),
             renewals,
             purge_wanted: Mutex::default(),
+            candidacy: Mutex::default(),
             voting_until: Mutex::new(Instant::BOOT),
             first_candidate: Mutex::default(),
         }
@@ -193,6 +196,10 @@ impl Peers {
             return Err(PeerError::Withheld(reason));
         }
         if vote_request.is_pre_vote {
+            if self.candidacy.lock().is_held_back(&self.config, runtime::now()) {
+                runtime::cover("a member that was a slow leader lets the others stand first");
+                return Err(PeerError::Withheld("this member was slow when it last led"));
+            }
             // This member has granted its own pre-vote, so rivals wait for their turns here too.
             self.turn_of_pre_vote(&vote_request);
         }

@@ -22,7 +22,7 @@ pub fn add<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
     router
         .identify_as(NodeName { addr: member.options.addr.clone(), is_coordinator: true })
         .call(member, async |member, _: GetStatus| member.disk().map(|_| member.status()))
-        .call(member, async |_, MeasureCpu| Ok(starvation::measure_cpu().await))
+        .call(member, async |_, MeasureCpu| starvation::measure_cpu().await)
         .call(member, bootstrap)
         .call(member, join_cluster);
     if let Ok(disk) = member.disk() {
@@ -55,6 +55,7 @@ fn add_raft<
         let leader = (&request.message as &dyn Any).downcast_ref().map(|it: &AppendEntries| it.vote.ballot);
         if let Some(ballot) = leader {
             member.peers.renewals.note_confirmation();
+            member.peers.candidacy.lock().note_leader(runtime::now());
             member.settle_divergence(ballot, request.is_history_checked);
         }
         let reply = handler(member.clone(), raft, request.message).await?;

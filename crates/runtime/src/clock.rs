@@ -11,6 +11,7 @@ pub trait Clock {
     fn now(&self) -> Instant;
     fn wall_time(&self) -> SystemTime;
     fn cpu_time(&self) -> Duration;
+    fn burn_cpu(&self, threads: usize, time: Duration) -> BoxFuture<'static, Option<f64>>;
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
 
     fn rest_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
@@ -61,6 +62,12 @@ pub fn wall_time() -> SystemTime {
 /// The CPU time that this process has used, on all of its threads.
 pub fn cpu_time() -> Duration {
     host::with(|host| host.cpu_time())
+}
+
+/// Computes flat out for `time` on up to `threads` threads of its own, and gives how many cores the whole process got
+/// meanwhile. The process's other work can't lower that. It is `None` if the threads couldn't be started.
+pub fn burn_cpu(threads: usize, time: Duration) -> BoxFuture<'static, Option<f64>> {
+    host::with(|host| host.burn_cpu(threads, time))
 }
 
 pub fn sleep_until(deadline: Instant) -> BoxFuture<'static, ()> {

@@ -14,7 +14,7 @@ mod task;
 
 pub use backoff::Backoff;
 pub use clock::{
-    Clock, Elapsed, Instant, cpu_time, now, rest_until, sleep, sleep_until, timeout, timeout_at,
+    Clock, Elapsed, Instant, burn_cpu, cpu_time, now, rest_until, sleep, sleep_until, timeout, timeout_at,
     timeout_unpaused, wall_time,
 };
 pub use failure_detector::FailureDetector;

@@ -136,6 +136,23 @@ impl Clock for Process {
         Duration::from_micros(self.steps.get() * CPU_MICROS_PER_STEP)
     }
 
+    /// Steps take no time, so only a quota gives a process fewer cores than it asks for.
+    fn burn_cpu(&self, threads: usize, time: Duration) -> BoxFuture<'static, Option<f64>> {
+        let has_quota = self.hardware.cpu_quota.get().is_some();
+        Box::pin(async move {
+            if !has_quota {
+                runtime::sleep(time).await;
+                return Some(threads as f64);
+            }
+            let (began, used_before) = (runtime::now(), runtime::cpu_time());
+            let used = || runtime::cpu_time() - used_before;
+            while began.elapsed() < time && used() < time * threads as u32 {
+                runtime::yield_now().await;
+            }
+            Some(used().div_duration_f64(began.elapsed().max(time)))
+        })
+    }
+
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         Box::pin(self.hardware.clock.sleep_until(deadline))
     }

@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod admission;
+mod burn;
 mod direct;
 mod disk;
 mod disk_threads;
@@ -76,6 +77,10 @@ impl Clock for Linux {
     fn cpu_time(&self) -> Duration {
         let time = clock_gettime(ClockId::ProcessCPUTime);
         Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
+    fn burn_cpu(&self, threads: usize, time: Duration) -> BoxFuture<'static, Option<f64>> {
+        Box::pin(burn::burn_cpu(threads, time))
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

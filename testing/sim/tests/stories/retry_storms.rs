@@ -29,7 +29,7 @@ const CLIENTS: usize = 100;
 const FILES: usize = 40;
 /// Every writer appends one record in this time.
 const ROUND: Duration = Duration::from_secs(10);
-/// A quarter of a core, as the simulator counts it, so that a small crowd will do. A leader isn't starved above a fifth.
+/// A quarter of a core, as the simulator counts it, so that a small crowd will do.
 const COORDINATOR_CPU: CpuQuota = CpuQuota { steps: 250, period: Duration::from_millis(50) };
 
 struct Crowd {

@@ -1,12 +1,16 @@
-//! Look-ups while one coordinator is starved of CPU for good.
+//! Coordinators that are short of CPU for good.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use client::Client;
 use protocol::ChunkIndex;
 use protocol::messages::layout::Locate;
-use sim_runtime::CpuQuota;
+use sim_runtime::{CpuQuota, World};
 use tallyfs_sim::{Cluster, Settings};
+
+const SECOND: Duration = Duration::from_secs(1);
+const PERIOD: Duration = Duration::from_millis(100);
 
 /// Makes look-ups one after another, as a reader of many chunks does, within the liveness phase's limit.
 fn look_ups_finish(starves_leader: bool) {
@@ -76,6 +80,94 @@ fn a_leader_that_is_too_starved_to_hear_heartbeats_in_time_transfers_leadership(
             // This is time for one comparison, and not for a second.
             runtime::sleep(Duration::from_secs(24)).await;
             assert_ne!(cluster.leader().addr, starved, "with {steps} steps");
+        });
+    }
+}
+
+/// Starts a steady load that takes most of a core, and gives how many steps the leader needs for it in each period.
+async fn start_loaded(world: &World) -> (Rc<Cluster>, u64) {
+    let cluster = Cluster::start(world, Settings::plain(1 << 20)).await;
+    runtime::sleep(3 * SECOND).await;
+    let loaded = cluster.clone();
+    cluster.operator.spawn(async move {
+        let (client, file) = (loaded.operator_client(), loaded.files()[0].id);
+        loop {
+            let client = client.clone();
+            runtime::spawn(async move {
+                drop(client.call(&Locate { file, from: ChunkIndex(0), limit: 1 }).await)
+            });
+            runtime::sleep(PERIOD / 130).await;
+        }
+    });
+    let cpu_time = || cluster.leader().machine.run(async { runtime::cpu_time() });
+    let before = cpu_time().await;
+    runtime::sleep(10 * PERIOD).await;
+    let needed = (cpu_time().await - before) / 10;
+    assert!(needed > PERIOD * 9 / 10, "the load needs only {needed:?} in each period");
+    (cluster.clone(), needed.as_micros() as u64 / 50)
+}
+
+#[test]
+fn a_leader_with_a_half_or_a_quarter_of_the_cpu_that_it_needs_hands_over_within_five_seconds() {
+    for divisor in [2, 4] {
+        sim_runtime::run(divisor, move |world| async move {
+            let (cluster, needed) = start_loaded(&world).await;
+            let (slow, began) = (cluster.leader(), runtime::now());
+            slow.machine.set_cpu_quota(Some(CpuQuota { steps: needed / divisor, period: PERIOD }));
+            while !world.coverage().contains_key("a starved leader transfers leadership") {
+                assert!(began.elapsed() < 4 * SECOND, "it still leads, with 1/{divisor} of what it needs");
+                runtime::sleep(PERIOD).await;
+            }
+            runtime::sleep(SECOND).await;
+            assert_ne!(cluster.leader().addr, slow.addr);
+        });
+    }
+}
+
+/// The flood goes straight to the leader, so the followers are idle, and each begins its measurement with a whole quota.
+#[test]
+fn coordinators_that_all_have_half_a_core_keep_their_leader_in_a_flood() {
+    sim_runtime::run(0, move |world| async move {
+        let cluster = Cluster::start(&world, Settings::plain(1 << 20)).await;
+        runtime::sleep(3 * SECOND).await;
+        let (leader, file) = (cluster.leader().addr.clone(), cluster.files()[0].id);
+        for member in &cluster.coordinators {
+            member.machine.set_cpu_quota(Some(CpuQuota { steps: 1000, period: PERIOD }));
+        }
+        for _ in 0..16 {
+            let leader = leader.clone();
+            cluster.operator.spawn(async move {
+                let connection = rpc::Connection::open(leader, rpc::Identity::client());
+                while connection
+                    .call(&Locate { file, from: ChunkIndex(0), limit: 1 }, 5 * SECOND)
+                    .await
+                    .is_ok()
+                {}
+            });
+        }
+        runtime::sleep(6 * SECOND).await;
+        assert!(world.coverage().contains_key("a leader compares its share of CPU with the others'"));
+        assert!(!world.coverage().contains_key("a starved leader transfers leadership"));
+        assert_eq!(cluster.leader().addr, leader);
+    });
+}
+
+#[test]
+fn a_member_that_left_for_slowness_does_not_win_the_next_election() {
+    for seed in 0..8 {
+        sim_runtime::run(seed, move |world| async move {
+            let cluster = Cluster::start(&world, Settings::plain(1 << 20)).await;
+            runtime::sleep(3 * SECOND).await;
+            let slow = cluster.leader();
+            slow.machine.set_cpu_quota(Some(CpuQuota { steps: 31, period: PERIOD }));
+            runtime::sleep(15 * SECOND).await;
+            assert_ne!(cluster.leader().addr, slow.addr);
+            // A follower has little to do, so a small quota needn't keep it from winning.
+            slow.machine.set_cpu_quota(None);
+            runtime::sleep(SECOND).await;
+            cluster.leader().machine.crash();
+            runtime::sleep(2 * SECOND).await;
+            assert_ne!(cluster.leader().addr, slow.addr, "seed {seed}");
         });
     }
 }
