@@ -533,6 +533,9 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H1292](H1292-a-stop-during-a-removal.md) | Fixed | A stop during a removal made the next start rewrite the whole disk |
 | [H1295](H1295-a-snapshot-ended-in-a-void.md) | Fixed | A snapshot that ended within a void was read for ever |
 | [H1296](H1296-copies-to-a-cut-off-rack.md) | Partly open | Copies went to a rack that was cut off, and never to a server under maintenance |
+| [H1430](H1430-a-slow-leader-kept-leading.md) | Fixed | A leader that couldn't keep up kept leading |
+| [H1431](H1431-a-late-heartbeat-made-the-next-larger.md) | Fixed | A late heartbeat made the next one larger |
+| [H1432](H1432-a-late-leader-blamed-servers.md) | Fixed | A leader blamed servers for its own lateness |
 
 | Security | State | What happened |
 |---|---|---|

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use coordinator_client::Purpose;
 use futures::future::join_all;
 use protocol::level::Added;
 use protocol::messages::heartbeat::{Cause, ReportFailure, ReportFailures};
@@ -47,8 +48,17 @@ async fn send_unsent(server: Arc<Server>) {
 async fn send(server: &Server, unsent: Vec<UnsentReport>) {
     let (reports, replies): (Vec<_>, Vec<_>) = unsent.into_iter().unzip();
     let outcomes = match &reports[..] {
-        [report] => server.coordinators.call(report, COORDINATOR_TIMEOUT).await.map(|()| vec![true]),
-        _ => server.coordinators.call(&ReportFailures(Added, reports), COORDINATOR_TIMEOUT).await,
+        [report] => server
+            .coordinators
+            .call_as(Purpose::Patient, report, COORDINATOR_TIMEOUT)
+            .await
+            .map(|()| vec![true]),
+        _ => {
+            server
+                .coordinators
+                .call_as(Purpose::Patient, &ReportFailures(Added, reports), COORDINATOR_TIMEOUT)
+                .await
+        }
     };
     for (reply, is_accepted) in replies.into_iter().zip(outcomes.unwrap_or_default()) {
         let _ = reply.send(is_accepted);

@@ -26,6 +26,7 @@ use crate::discovery::DISCOVERY_DELAY;
 use crate::front::Front;
 use crate::hedges::Hedges;
 use crate::members::Members;
+use crate::patience::call_patiently;
 use crate::servers::Servers;
 use crate::window::{Signal, TIMEOUT_MIN, Window};
 
@@ -46,6 +47,9 @@ pub enum Purpose {
     Background,
     /// A query that only saves others. It is refused at once if the coordinator that it comes to is below its level.
     Shortcut,
+    /// A node's query that would only be made again, to a leader that is further behind. An attempt that has been sent is
+    /// waited for past the call's timeout, while its connection shows signs of life and no other member leads.
+    Patient,
 }
 
 /// Sends calls to whichever coordinator leads.
@@ -218,7 +222,7 @@ impl Caller {
             let _slot = if is_from_client && !is_idle_poll && !is_past_deadline {
                 let deadline = deadline.max(began + TIMEOUT_MIN);
                 let slot = match purpose {
-                    Purpose::Query | Purpose::Change | Purpose::Shortcut => {
+                    Purpose::Query | Purpose::Change | Purpose::Shortcut | Purpose::Patient => {
                         self.window.enter_by(deadline).await
                     }
                     Purpose::Background => self.window.enter_in_background(deadline).await,
@@ -427,6 +431,9 @@ impl Caller {
                 // The follower aborts this call by itself if its leader changes.
                 Route::Front { relay_to: Some(leader), .. } => Hop::ToFollower { leader: leader.clone() },
                 _ if expiry.is_some() => Hop::Direct(Added),
+                _ if purpose == Purpose::Patient => {
+                    return Box::pin(call_patiently(connection, request, limit)).await;
+                }
                 _ => return connection.call(request, limit).await,
             };
             let relayed = Relayed { hop, request: request.clone(), expiry: expiry.into() };

@@ -7,6 +7,7 @@ mod file_tokens;
 mod front;
 mod hedges;
 mod members;
+mod patience;
 mod servers;
 mod window;
 mod writers;

@@ -353,3 +353,28 @@ fn a_client_asks_a_slow_leader_whether_it_leads_no_more_often_for_many_stalled_f
     let (one, many) = (questions_with(1), questions_with(50));
     assert!(one > 0 && many <= one + 2, "{one} for one file, and {many} for fifty");
 }
+
+#[test]
+fn a_patient_call_waits_for_a_slow_leader_and_not_for_one_that_is_cut_off() {
+    const SECOND: Duration = Duration::from_secs(1);
+    sim_runtime::run(0, |world| async move {
+        let (leader, server) = (world.machine("leader"), world.machine("server"));
+        leader.spawn(async {
+            let mut router = Router::default();
+            router.call(&Arc::new(()), async |_: Arc<()>, Echo(seconds)| {
+                runtime::sleep(Duration::from_secs(seconds)).await;
+                Ok(seconds)
+            });
+            rpc::serve(runtime::net::listen("leader:1").await.unwrap(), Identity::default(), router).await;
+        });
+        let calling = server.clone().spawn(async move {
+            let client = CoordinatorClient::new(vec!["leader:1".to_owned().into()], Identity::default());
+            assert_eq!(client.call_as(Purpose::Patient, &Echo(5), SECOND).await.unwrap(), 5);
+            world.network().cut(&leader, &server);
+            let began = runtime::now();
+            client.call_as(Purpose::Patient, &Echo(0), SECOND).await.unwrap_err();
+            assert!(began.elapsed() < SECOND * 11 / 10, "{:?}", began.elapsed());
+        });
+        calling.await.unwrap();
+    });
+}

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use protocol::messages::heartbeat::{LeaseReport, Progress};
 use protocol::{LeaseId, Offset};
 
-/// What the leader has been told. The default is nothing, which is right for a leader that may have missed a heartbeat.
+/// What the leader has been told. The default is nothing, which is right for a new leader.
 #[derive(Default)]
 pub struct Reported {
     commits: BTreeMap<LeaseId, (Offset, bool)>,
@@ -21,5 +21,15 @@ impl Reported {
         progress.retain(|it| self.commits.get(&it.lease) != Some(&it.stage()));
         reports.retain(|it| !is_idle(it) || !self.idle.contains(&it.lease));
         *self = Self { commits, idle };
+    }
+
+    /// Takes the news in a heartbeat that may or may not have arrived, so that only those leases are reported again.
+    pub fn handle_unanswered(&mut self, progress: &[Progress], reports: &[LeaseReport]) {
+        for it in progress {
+            self.commits.remove(&it.lease);
+        }
+        for it in reports {
+            self.idle.remove(&it.lease);
+        }
     }
 }

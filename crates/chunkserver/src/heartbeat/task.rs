@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use coordinator_client::Purpose;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::level::Level;
@@ -191,7 +192,9 @@ async fn send_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk
         let is_report =
             server.heartbeat.report_requested.swap(false, Ordering::Relaxed) || asked >= report_at;
         let heartbeat = build_heartbeat(server, is_report.then_some(&mut reported));
-        let send_at = match server.coordinators.call(&heartbeat, COORDINATOR_TIMEOUT).await {
+        // However late the reply is, its renewals count from `asked` (S3).
+        let outcome = server.coordinators.call_as(Purpose::Patient, &heartbeat, COORDINATOR_TIMEOUT).await;
+        let send_at = match outcome {
             Ok(mut reply) => {
                 if reply.since.is_none() {
                     reported = Reported::default();
@@ -209,7 +212,7 @@ async fn send_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk
                 if std::mem::take(&mut in_touch) {
                     tracing::warn!(%error, "out of touch with the coordinator");
                 }
-                reported = Reported::default();
+                reported.handle_unanswered(&heartbeat.progress, &heartbeat.leases);
                 report_at = asked;
                 asked + runtime::jitter(RETRY_DELAY)
             }

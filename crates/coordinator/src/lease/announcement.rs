@@ -53,10 +53,11 @@ impl Announcement {
         actions.push(LeaseAction::Call(Call::ConfirmQuorum));
     }
 
-    /// A server that is still sending heartbeats is only busy, and suspecting it would exclude a healthy server.
+    /// A server that is still sending heartbeats is only busy, and one that answers a leader that is behind is only waiting
+    /// for it. Suspecting either would exclude a healthy server.
     pub fn handle_quorum_confirmed(&mut self, lease: &Lease, cx: Context) -> Option<Outcome> {
         let is_silent = |incarnation: &Incarnation| {
-            let last_heard = cx.server_state(*incarnation).and_then(|state| state.last_heard);
+            let last_heard = cx.server_state(*incarnation).and_then(|it| it.last_heard.max(it.last_answered));
             last_heard.is_none_or(|heard| heard <= self.timeout_began)
         };
         let awaited = (0..3).filter(|slot| !self.is_acknowledged[*slot]);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use runtime::Instant;
 
 use super::ServerRegistry;
+use crate::catalog::ServerNumber;
 
 /// A shorter wait is ordinary, and the timeouts allow for it already.
 const LATENESS_MIN: Duration = Duration::from_millis(50);
@@ -36,6 +37,12 @@ impl ServerRegistry {
     pub fn note_lateness(&mut self, wait: Duration, now: Instant) {
         self.lateness =
             Lateness(Some((wait.min(self.config.heartbeat_timeout).max(self.lateness.at(now)), now)));
+    }
+
+    pub fn note_answer(&mut self, number: ServerNumber, now: Instant) {
+        if let Some(state) = self.states.get_mut(&number) {
+            state.last_answered = Some(now);
+        }
     }
 
     /// What to add to any timeout for a server's silence. It is zero while the leader keeps up.

@@ -90,6 +90,8 @@ pub struct ServerState {
     machine: Machine,
     /// `None` if it hasn't been heard from since the election, which isn't the same as missing.
     pub last_heard: Option<Instant>,
+    /// When it last answered a leader that was behind, and may have had its heartbeat waiting in a queue.
+    pub last_answered: Option<Instant>,
     /// When a heartbeat last showed each of its disks to be up.
     pub disks_last_up: BTreeMap<DiskNumber, Instant>,
     /// When each was last shown to work by a registration that the check of the history held back.
@@ -486,6 +488,7 @@ impl ServerState {
             server,
             predecessor: None,
             last_heard: None,
+            last_answered: None,
             disks_last_up: BTreeMap::new(),
             disks_held_back: BTreeMap::new(),
             known_since: now,

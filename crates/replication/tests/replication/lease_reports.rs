@@ -54,3 +54,16 @@ fn a_batch_that_is_stuck_is_reported_even_if_nothing_more_arrives() {
         assert_eq!(!reports.is_empty(), is_news);
     }
 }
+
+#[test]
+fn only_the_news_in_an_unanswered_heartbeat_is_reported_again() {
+    let other = LeaseReport { lease: LeaseId { file: FileId(2), ..LEASE }, ..report(0, 0) };
+    let mut reported = Reported::default();
+    reported.keep_news(&mut Vec::new(), &mut vec![report(5, 1), other]);
+    for _ in 0..2 {
+        let mut reports = vec![report(0, 0), other];
+        reported.keep_news(&mut Vec::new(), &mut reports);
+        assert_eq!(reports, [report(0, 0)]);
+        reported.handle_unanswered(&[], &reports);
+    }
+}

@@ -5,9 +5,11 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use protocol::level::Added;
 use protocol::messages::chunkserver_control::{Fence, FenceLeases, FenceReply, NotifyLease, NotifyLeases};
-use protocol::{Addr, DiskId, LeaseId};
+use protocol::messages::data::Ping;
+use protocol::{Addr, DiskId, Incarnation, LeaseId, Refusal};
 use rpc::CallError;
 use runtime::Task;
 use rustc_hash::FxHashMap;
@@ -102,7 +104,8 @@ impl Calls {
         if !self.confirmations.is_empty() {
             let callers = std::mem::take(&mut self.confirmations);
             let outcomes = vec![(); callers.len()];
-            start(leader, callers, confirm_quorum(leader.clone()).map(|()| outcomes), |_, ()| {
+            let leases = callers.iter().map(|it| it.lease).collect();
+            start(leader, callers, confirm_quorum(leader.clone(), leases).map(|()| outcomes), |_, ()| {
                 Event::QuorumConfirmed
             });
         }
@@ -141,10 +144,30 @@ fn start<T: 'static>(
     shares.iter().for_each(|share| _ = share.set(task.clone()));
 }
 
-async fn confirm_quorum(leader: Arc<Leader>) {
+/// Makes sure that the silence of these leases' servers isn't the leader's own.
+async fn confirm_quorum(leader: Arc<Leader>, leases: Vec<LeaseId>) {
     let began = runtime::now();
     let _ = leader.confirm().await;
     leader.note_wait(began.elapsed());
+    let allowance = leader.registry.read().lateness_allowance(runtime::now());
+    if allowance.is_zero() {
+        return;
+    }
+    let servers: BTreeMap<Incarnation, Addr> = leader.read(|catalog| {
+        let replicas = leases.iter().filter_map(|it| catalog.lease(*it)).flat_map(|it| &it.lease.replicas);
+        replicas.map(|it| (it.incarnation, it.addr.clone())).collect()
+    });
+    let pings = servers.iter().map(|(incarnation, addr)| note_if_alive(&leader, *incarnation, addr));
+    let _ = runtime::timeout(allowance.min(leader.config.notify_timeout), join_all(pings)).await;
+}
+
+async fn note_if_alive(leader: &Leader, incarnation: Incarnation, addr: &Addr) {
+    let answer = leader.leases.connections.get(addr).send(&Ping, &[]).await;
+    if answer.is_ok_and(|(answerer, _)| answerer == incarnation)
+        && let Some(number) = leader.read(|catalog| catalog.server_of_incarnation(incarnation))
+    {
+        leader.registry.write().note_answer(number, runtime::now());
+    }
 }
 
 async fn fence(leader: Arc<Leader>, addr: Addr, requests: Vec<Fence>) -> Vec<Option<FenceReply>> {
@@ -167,8 +190,9 @@ async fn announce(leader: Arc<Leader>, addr: Addr, leases: Vec<LeaseId>, timeout
     }
 }
 
-/// The server needs the reply to a heartbeat, and gives up if that is slow to come. So a leader that is behind asks again,
-/// unless the server is gone. One that can't open a connection for want of descriptors asks until it can.
+/// The server needs the reply to a heartbeat, and says so if that is slow to come. It is then alive, and is asked again
+/// until its other leases would have run out too. A leader that is behind also asks again after a timeout, and one that can't
+/// open a connection for want of descriptors asks until it can.
 async fn notify(
     leader: &Leader,
     addr: &Addr,
@@ -188,6 +212,9 @@ async fn notify(
         tracing::debug!(?leases, %error, "a notification failed");
         let is_ours = match error {
             CallError::Unreachable { .. } => leader.identity.is_short_of_descriptors(),
+            CallError::Refused(Refusal::Unavailable(_)) => {
+                began.elapsed() < leader.read(|catalog| catalog.settings().lease_duration) + allowance()
+            }
             _ => allowance() > leader.config.notify_timeout && began.elapsed() < timeout + allowance(),
         };
         if !is_ours {

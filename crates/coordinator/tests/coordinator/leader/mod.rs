@@ -7,6 +7,7 @@ mod elections;
 mod floods;
 mod full_follower_logs;
 mod heartbeats;
+mod late_heartbeats;
 mod losses;
 mod partitions;
 mod power_cuts;

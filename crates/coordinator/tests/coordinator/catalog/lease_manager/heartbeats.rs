@@ -87,6 +87,29 @@ fn a_reply_lists_only_what_has_changed_however_many_leases_there_are() {
     assert_eq!((reply.assignments, reply.sealed), (vec![], vec![lease]));
 }
 
+#[test]
+fn lost_replies_cost_only_a_longer_list_of_changes() {
+    let (mut leader, [_, _]) = Leader::with_leases();
+    let request =
+        Heartbeat { leases_as_of: Some(leader.heartbeat(&heartbeat(1)).log_position), ..heartbeat(1) };
+    for count in 1..10 {
+        let file = leader.log.create(&format!("/new/{count}"));
+        leader.log.grant(file);
+        let reply = leader.heartbeat(&request);
+        assert_eq!((reply.since, reply.assignments.len()), (request.leases_as_of, count));
+    }
+}
+
+#[test]
+fn progress_is_asked_for_again_though_the_first_reply_that_asks_is_lost() {
+    let (mut leader, [lease]) = Leader::with_leases();
+    let reply = leader.heartbeat(&Heartbeat { progress: vec![progress(lease, 0, 1500)], ..heartbeat(0) });
+    leader.advance(0);
+    leader.step(|manager, cx| manager.handle_progress_recorded(false, cx));
+    let request = Heartbeat { leases_as_of: Some(reply.log_position), ..heartbeat(0) };
+    assert_eq!([(); 2].map(|()| leader.heartbeat(&request).since), [None; 2]);
+}
+
 /// A server's leases, as it learns them from replies.
 #[derive(Default)]
 struct Held {
