@@ -98,3 +98,15 @@ fn a_names_next_file_is_a_new_topic_whose_producers_neither_search_nor_await_the
         holders.iter().for_each(|it| it.restart());
     });
 }
+
+#[test]
+#[should_panic(expected = "the retry is stored again")] // Known bug W880
+fn a_retry_is_not_stored_again_in_the_topic_that_has_replaced_its_own() {
+    tell(async |_, client, [mut gateway, _]| {
+        gateway.produce_each("a").await;
+        end_topic(&client, PATH, "/old").await;
+        write_each(&client, PATH, "x").await;
+        _ = deliver(&mut gateway, batch("a")).await;
+        assert_eq!(client.numbers(PATH).await.unwrap().end.0, 1, "the retry is stored again");
+    });
+}

@@ -323,3 +323,11 @@ fn so_is_a_group_of_one_file_at_level_3_and_through_finalizing() {
 fn so_is_a_group_of_a_directory_at_level_3_and_through_finalizing() {
     check_every_history(Level(3), 2);
 }
+
+#[test]
+#[should_panic(expected = "it passes unread records")] // Known bug W1401
+fn a_second_move_at_level_3_does_not_hide_the_first() {
+    let steps = [Step::Append { is_last: false }, Step::Swap, Step::Swap];
+    let world = steps.into_iter().fold(World::new(Level(3), 1), |world, step| world.after(step).unwrap());
+    assert_eq!(World { may_have_forgotten: false, ..world }.fault(), None);
+}
