@@ -341,6 +341,9 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W1294](W1294-a-stop-below-the-first-number.md) | Fixed | After a restore, `--to-number` gave nothing and exited 0 |
 | [W1297](W1297-drained-with-late-records.md) | Fixed | A server was called drained while it had the only copy of late records |
 | [W1298](W1298-mended-keys-and-null-headers.md) | Fixed | A key that wasn't UTF-8 was changed, and Python gave a null header as empty |
+| [W1285](W1285-a-younger-file-reused-its-numbers.md) | **Open** | After a restore, a file that was younger than the backup gives its offsets and numbers again |
+| [W1286](W1286-a-restore-forgot-a-give-up.md) | **Open** | A restore forgets a give-up, and readers then pass the lost record |
+| [W1287](W1287-a-stale-tail-after-a-restore.md) | **Open** | After a restore, a dead primary's unacknowledged tail takes offsets that were acknowledged |
 
 | Hangs and crashes | State | What happened |
 |---|---|---|

@@ -22,6 +22,7 @@ mod failover_limits;
 mod failover_time;
 mod failure_detection;
 mod failures;
+mod forgotten_by_a_restore;
 mod fronts;
 mod full_clusters;
 mod guides;
