@@ -3328,3 +3328,7 @@ The checker accepted it only if a catalog still had the trim's leap, but the sam
 `test_a_key_keeps_its_bytes_while_its_chunk_grows_and_only_finished_chunks_are_finished` asserted that `start-after` leaves out a grown chunk's new key, which is [W1354](bugs/W1354-holes-between-a-listings-pages.md). It now demands that key.
 
 The simulator's scan by windows accepted `Lost` for a lost history only from a read with a stop, which is [W1342](bugs/W1342-since-passed-a-lost-history.md). It now accepts it from the last window too, for the same exact range.
+## Overlapping snapshots of one name
+
+`test_a_job_over_a_directorys_snapshot_ignores_a_nearer_one_of_that_name` took two such snapshots, which [is now refused](bugs/W1293-a-snapshot-shadowed-another.md). It asserts the refusal, and then the same records as before.
+The catalog's tests have the pairs that an earlier release took.

@@ -3,7 +3,8 @@
 from typing import TYPE_CHECKING, Any
 
 from confluent_kafka import Consumer, Producer
-from confluent_kafka.admin import AdminClient, NewTopic
+from confluent_kafka.admin import AdminClient
+from confluent_kafka.cimpl import NewTopic
 from harness import TIMEOUT
 
 if TYPE_CHECKING:

@@ -57,10 +57,13 @@ def test_a_job_has_a_file_that_is_rotated_while_it_is_planned(fs, path):
         assert keys(fs, splits.result()) == list(range(33))
 
 
-def test_a_job_over_a_directorys_snapshot_ignores_a_nearer_one_of_that_name(fs, path):
+def test_a_job_over_a_directorys_snapshot_has_no_nearer_one_of_that_name(fs, path):
     fill(fs, f"{path}/a", range(5))
     fs.create_snapshot(f"{path}/a", "nightly")
     fill(fs, f"{path}/a", range(5, 20))
+    with pytest.raises(tallyfs.Invalid, match="overlaps"):
+        fs.create_snapshot(path, "nightly")
+    fs.remove_snapshot(f"{path}/a", "nightly")
     fs.create_snapshot(path, "nightly")
     for number_order in [False, True]:
         assert keys(fs, fs.splits(path, snapshot="nightly", number_order=number_order)) == list(range(20))
