@@ -6,6 +6,10 @@
 
 **Cause.** Since [L211](L211-a-stream-skipped-a-rotated-file.md) a stream follows a file that leaves. Its token may not ask where this one ends, so a file that was fully read and one with a late record give it the same answers.
 
-**Why it is open.** No change to the stream alone can tell those two apart, and going on would bring back L211's silent loss. Dropping the file from the checkpoint after one run with `allow_gaps` would repeat it if it came back. A fix needs each departure to carry the file's end at the move. That is a new format, and the catalog doesn't know the end while a lease is open. None of these was built. The changelog has the upgrade step, and the error names it: use a token that can read the archive.
+**Fix.** `GetRemoval` also answers for a file that a remembered move took from within the caller's path, and the stream compares that end with its place. While the file has a lease, the leader asks its primary for the count. The stream asks again each minute, so a late record still stops it.
 
-**Test.** `test_a_stream_goes_on_once_a_file_that_it_has_read_is_archived_beyond_its_token` is marked as expected to fail.
+An earlier attempt thought that each departure had to store the file's end, which the catalog doesn't know while a lease is open. Asking later needs no new format.
+
+**Cost.** A token can learn how many records a file has that was once within its path. A stream still stops at a wide file that has leases, or once the move has been forgotten.
+
+**Test.** `test_a_stream_goes_on_once_a_file_that_it_has_read_is_archived_beyond_its_token`.

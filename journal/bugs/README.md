@@ -125,6 +125,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L1377](L1377-a-rotated-file-was-dropped-while-written.md) | Fixed | A follower dropped a rotated file that was still being written |
 | [L1379](L1379-a-new-token-skipped-rotated-files.md) | Fixed | A directory's consumer skipped a rotated file once its token had been replaced |
 | [L1380](L1380-a-cursor-passed-a-restore.md) | Fixed | A directory's cursor passed a restore if the directory had been empty |
+| [L1385](L1385-a-stream-passed-a-trim-in-a-new-file.md) | Fixed | A Spark stream skipped what retention took from a new file |
 
 | Wrong answers | State | What happened |
 |---|---|---|
@@ -507,7 +508,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H891](H891-followers-gave-up-at-their-start.md) | Fixed | A follower that started while a seal waited gave up |
 | [H1355](H1355-a-needless-stop-at-a-put-back-copy.md) | Fixed | A reader from a time stopped at a resend whose first copy it had read |
 | [H895](H895-a-reader-outlives-its-runtime.md) | Fixed | A reader panicked once its first tokio runtime had ended |
-| [H896](H896-an-archived-file-stops-a-stream.md) | **Open** | Archiving a file beyond its token's path stops a Spark stream |
+| [H896](H896-an-archived-file-stops-a-stream.md) | Fixed | Archiving a file beyond its token's path stops a Spark stream |
 | [H901](H901-a-moment-without-a-coding-rule.md) | **Partly open** | A moment without a coding rule filled the disks for good |
 | [H910](H910-a-freeze-put-off-the-drain.md) | Fixed | A freeze of the process put off the next drain of a segment |
 | [H931](H931-a-receipt-at-an-old-gateway.md) | Fixed | A gateway of 0.2.0 refused an upgraded gateway's receipts |
@@ -539,6 +540,8 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H1430](H1430-a-slow-leader-kept-leading.md) | Fixed | A leader that couldn't keep up kept leading |
 | [H1431](H1431-a-late-heartbeat-made-the-next-larger.md) | Fixed | A late heartbeat made the next one larger |
 | [H1432](H1432-a-late-leader-blamed-servers.md) | Fixed | A leader blamed servers for its own lateness |
+| [H1386](H1386-a-cursor-outgrew-the-url.md) | Fixed | The gateway refused its own cursor of a large directory |
+| [H1387](H1387-python-refused-directories.md) | Fixed | Python and HTTP refused directories where the manual offered them |
 
 | Security | State | What happened |
 |---|---|---|

@@ -134,3 +134,26 @@ def test_each_dead_letter_goes_to_the_file_that_has_the_path_then(cluster, path)
     script = f'[ "$(cat)" = b ] && {BINARY} --cluster {cluster.addrs} mv {dead} {dead}.old; exit 1'
     cluster.run("consume", "c", path, "--batch", "1", "--max-attempts", "1", "--dead-letter", dead, "--", "sh", "-c", script)
     assert (cluster.lines(f"{dead}.old"), cluster.lines(dead)) == ([b"a"], [b"b"])
+
+
+def test_a_long_cursor_comes_seldom_and_goes_back_in_a_url_or_a_body(cluster, path):
+    fs = tallyfs.connect(cluster.addrs)
+    for number in range(300):
+        with fs.appender(f"{path}/{number}") as out:
+            out.append(b"a")
+    lines = [json.loads(line) for line in cluster.gateway.get(f"{path}?format=json&cursors=true").read().splitlines()]
+    cursor = lines[-1]["cursor"]
+    assert sum("data" in line for line in lines) == 300 and len(lines) < 450 and len(cursor) < 6000
+    cluster.run("append", f"{path}/7", input=b"b\n")
+    assert cluster.gateway.get(f"{path}?cursor={cursor}").read() == b"b\n"
+    connection = cluster.gateway.connect()
+    connection.request("GET", f"/v1/files{path}?cursor=body", cursor)
+    assert connection.getresponse().read() == b"b\n"
+
+
+def test_python_consumes_a_directory_and_says_why_it_cannot_scan_one_from_a_cursor(cluster, day):
+    fs = tallyfs.connect(cluster.addrs)
+    batches = [(batch.file_id, batch.records[0].data) for batch in fs.consumer("c", f"{day}/*.log")]
+    assert batches == [(fs.stat(f"{day}/09.log").id, b"a"), (fs.stat(f"{day}/10.log").id, b"c")]
+    with pytest.raises(tallyfs.Invalid, match="one file only"):
+        fs.scan(day, cursor=fs.read(day).cursor)

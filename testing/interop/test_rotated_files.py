@@ -143,7 +143,6 @@ def test_a_stream_of_one_file_fails_at_a_rotation_that_has_replaced_its_old_file
         plan(stream(cluster, path), first)
 
 
-@pytest.mark.known_bug("H896", "may have unread records")
 def test_a_stream_goes_on_once_a_file_that_it_has_read_is_archived_beyond_its_token():
     with Cluster.start(flags=["--secure"]) as cluster:
         operator = Path(cluster.nodes[0]["dir"]).parent / "credentials/operator.pem"
@@ -157,6 +156,9 @@ def test_a_stream_goes_on_once_a_file_that_it_has_read_is_archived_beyond_its_to
         for token in [wide, narrow]:
             reader = stream(cluster, "/logs", token=token)
             assert batch(reader, first, plan(reader, first)) == [1]
+        fill(fs, "/archived", [2])
+        with pytest.raises(tallyfs.Denied, match="may have unread records"):
+            plan(stream(cluster, "/logs", token=narrow), first)
 
 
 def test_a_moved_file_isnt_taken_for_removed_while_the_loaded_path_is_missing(cluster, fs, path, monkeypatch):
@@ -390,3 +392,13 @@ def test_a_numbered_batchs_retry_follows_its_file(cluster, fs, path, moved):
     assert post("/orders/current", "1")[1] is post("/copy", "0")[1] is None
     stored = [keys(fs, fs.splits(path + name)) for name in ["/old", "/orders", "/copy"]]
     assert stored == [[0] * 8, [1] * 8, [0] * 8]
+
+
+def test_a_stream_fails_at_a_new_file_that_was_trimmed_before_it_was_found(cluster, fs, path):
+    fill(fs, f"{path}/old", [0])
+    reader = stream(cluster, path)
+    first = plan(reader)
+    fill(fs, f"{path}/new", range(30), size=100_000)
+    cluster.run("trim", f"{path}/new", "--before", str(2 << 20), "--yes")
+    with pytest.raises(tallyfs.Trimmed):
+        batch(reader, first, plan(reader, first))

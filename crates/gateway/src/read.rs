@@ -29,6 +29,12 @@ use crate::session::Admitted;
 
 const PIECE_BYTES: usize = 128 << 10;
 const UNCHARGED_RECORD_BYTES: usize = 2 << 20;
+/// A longer cursor follows only as many bytes of records as it has itself, or goes out when it is this late.
+const SHORT_CURSOR_BYTES_MAX: usize = 2 << 10;
+const LONG_CURSOR_DELAY: Duration = Duration::from_secs(1);
+const CURSOR_BODY_BYTES_MAX: usize = 16 << 20;
+/// How many bytes of memory a cursor may take for each of its own, once it has been decompressed and parsed.
+const CURSOR_EXPANSION: usize = 128;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// A tail that has had no record for this long is taken to have caught up.
 const CAUGHT_UP_AFTER: Duration = Duration::from_secs(1);
@@ -178,8 +184,13 @@ pub async fn handle(
     Parameters(mut options): Parameters<Options>,
     version: Version,
     request_headers: HeaderMap,
+    body: Body,
 ) -> Result<Response, Failure> {
     check_can_show_failure(version)?;
+    let mut cursor_claim = shared.memory.claim(session.owner, 0)?;
+    if let Some(cursor) = options.cursor.as_mut().filter(|it| *it == "body") {
+        *cursor = deadline.run("receiving the cursor", receive_cursor(body, &mut cursor_claim)).await?;
+    }
     let client = session.client.at_snapshot(options.snapshot.take().as_deref());
     let Options { at, follow, format, cursors, .. } = options;
     if at.is_some() && options != (Options { at, format, ..Options::default() }) {
@@ -218,6 +229,8 @@ pub async fn handle(
         cursors,
         sends_keepalives,
         follow,
+        cursor_bytes: 0,
+        uncovered: None,
         unreported: None,
         has_sent_headers: false,
         _claims: claims,
@@ -244,6 +257,20 @@ pub async fn handle(
     };
     let encoding = encoding.map(|encoding| [(header::CONTENT_ENCODING, encoding.name())]);
     Ok((headers, warning, gaps, encoding, body).into_response())
+}
+
+async fn receive_cursor(body: Body, claim: &mut Claim) -> Result<String, Failure> {
+    let (mut pieces, mut bytes) = (body.into_data_stream(), Vec::new());
+    while let Some(piece) = pieces.next().await {
+        let piece =
+            piece.map_err(|error| Failure::bad(format!("the cursor didn't arrive whole: {error}")))?;
+        if bytes.len() + piece.len() > CURSOR_BODY_BYTES_MAX {
+            return Err(Failure::bad(format!("a cursor has at most {CURSOR_BODY_BYTES_MAX} bytes")));
+        }
+        claim.grow(piece.len() * CURSOR_EXPANSION)?;
+        bytes.extend(piece);
+    }
+    Ok(String::from_utf8_lossy(&bytes).trim().to_owned())
 }
 
 /// A reply that counts against the gateway's memory until it has been sent.
@@ -280,8 +307,12 @@ struct Pieces {
     /// A task, since the token must be watched while the client isn't reading, too.
     token_ended: Task<Failure>,
     format: Format,
-    /// Each piece ends with the cursor after it.
+    /// Each piece ends with the cursor after it, unless that is long.
     cursors: bool,
+    /// The length of the last cursor that was sent.
+    cursor_bytes: usize,
+    /// How many bytes have been sent since that one, and when the next is due.
+    uncovered: Option<(usize, Instant)>,
     sends_keepalives: bool,
     follow: bool,
     /// A pack was skipped at this time, which the reply's format can't show. So the reply fails after its last record,
@@ -305,6 +336,7 @@ impl Pieces {
             return Err(skipped.into());
         }
         let fails_at_gaps = self.has_sent_headers && self.format != Format::Json;
+        let cursor_due = self.uncovered.map(|(_, due)| due);
         let first = match self.reader.next_ready() {
             Some(record) => Some(record),
             None => loop {
@@ -324,6 +356,9 @@ impl Pieces {
                         record => break record?,
                     },
                     () = runtime::sleep(CAUGHT_UP_AFTER), if self.follow && self.unreported.is_some() => break None,
+                    () = runtime::sleep_until(cursor_due.unwrap_or_else(runtime::now)), if cursor_due.is_some() => {
+                        return Ok(Some(self.cursor_line().into_bytes()));
+                    }
                     () = self.shared.until_leaving() => return Err(Failure::unavailable("the gateway is stopping")),
                     wait = self.seal_watch.next_wait(), if self.follow => {
                         let cursor = self.reader.cursor();
@@ -340,7 +375,8 @@ impl Pieces {
             self.gaps.check_none()?;
         }
         let mut piece = if self.format == Format::Json { self.gaps.take_lines() } else { Vec::new() };
-        if first.is_none() && piece.is_empty() {
+        let is_last = first.is_none();
+        if is_last && piece.is_empty() && self.uncovered.is_none() {
             return self.unreported.take().map_or(Ok(None), |(skipped, _)| Err(skipped.into()));
         }
         first.inspect(|first| self.format.write_in(self.reader.path(), first, &mut piece));
@@ -350,7 +386,11 @@ impl Pieces {
             self.format.write_in(self.reader.path(), &record, &mut piece);
         }
         if self.cursors {
-            piece.extend(self.cursor_line().into_bytes());
+            let (bytes, due) = self.uncovered.get_or_insert((0, runtime::now() + LONG_CURSOR_DELAY));
+            *bytes += piece.len();
+            if is_last || self.cursor_bytes <= SHORT_CURSOR_BYTES_MAX.max(*bytes) || *due <= runtime::now() {
+                piece.extend(self.cursor_line().into_bytes());
+            }
         }
         Ok(Some(piece))
     }
@@ -384,8 +424,11 @@ impl Pieces {
         }
     }
 
-    fn cursor_line(&self) -> String {
-        format!("{{\"cursor\":\"{}\"}}\n", self.reader.cursor())
+    fn cursor_line(&mut self) -> String {
+        let line = format!("{{\"cursor\":\"{}\"}}\n", self.reader.cursor());
+        self.cursor_bytes = line.len();
+        self.uncovered = None;
+        line
     }
 }
 

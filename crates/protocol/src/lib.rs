@@ -15,6 +15,7 @@ pub mod level;
 pub mod messages;
 pub mod pack;
 mod path;
+mod path_pattern;
 mod principal;
 mod refusal;
 pub mod stats;
@@ -37,6 +38,7 @@ pub use ids::{
 };
 pub use lease::{ConcurrentLease, Lease, LeaseId, ReplicaSlot};
 pub use path::{BadPath, FilePath, MAX_PATH_BYTES, shell_word};
+pub use path_pattern::PathPattern;
 pub use principal::Principal;
 pub use refusal::Refusal;
 pub use time_of_day::TimeOfDay;

@@ -20,7 +20,7 @@ use crate::session::Session;
 pub struct Consumer(Arc<ProcessLocal<State>>);
 
 struct State {
-    consumer: tokio::sync::Mutex<client::Consumer>,
+    consumer: tokio::sync::Mutex<client::FilesConsumer>,
     /// A batch that didn't [reach the caller](crate::receipt). The next one's commit would cover it.
     put_back: Mutex<Option<Arc<client::Batch>>>,
     gaps: PassedGaps,
@@ -66,7 +66,7 @@ pub fn open_consumer(
             give_up_after,
             ..Default::default()
         };
-        client.consumer(name, path, options).await
+        client.consume_files(name, path, options).await
     })?;
     let state = State { consumer: consumer.into(), put_back: Mutex::default(), gaps };
     Ok(Consumer(Arc::new(ProcessLocal::new(ProcessRuntime::current(py)?, state))))
@@ -138,6 +138,7 @@ impl Consumer {
         let origin = site.map(|site| (site.leave(py, || ()), Arc::downgrade(&self.0)));
         Ok(Some(Batch {
             records,
+            file_id: next.file().0,
             first_number: next.numbers().start.0,
             next_number: next.numbers().end.0,
             skipped: next.skipped.iter().map(Error::to_string).collect(),
@@ -152,7 +153,9 @@ impl Consumer {
 pub struct Batch {
     #[pyo3(get)]
     records: Py<PyTuple>,
-    /// In a pool it is the same each time that the batch is given out, so output can be named by it.
+    #[pyo3(get)]
+    file_id: u64,
+    /// In a pool it is the same each time that the batch is given out, so output can be named by it and the file's id.
     #[pyo3(get)]
     first_number: u64,
     #[pyo3(get)]

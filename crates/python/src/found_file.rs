@@ -58,11 +58,18 @@ pub fn list_departures(
     Ok((listed.cluster.to_string(), listed.remembered.start, listed.remembered.end, departures))
 }
 
-/// The move that removed a file, if that is known, and whether the file may have had records from number `place` on.
+/// The move that removed a file or took it beyond the token's path, if that is known, and whether the file may have had records from number `place` on.
 #[pyfunction]
-pub fn removal_of(py: Python<'_>, session: &Session, id: u64, place: u64) -> PyResult<Option<(u64, bool)>> {
+pub fn removal_of(
+    py: Python<'_>,
+    session: &Session,
+    id: u64,
+    place: u64,
+    is_removed: bool,
+) -> PyResult<Option<(u64, bool)>> {
     let place = Some(RecordNumber(place));
-    let removal = session.run(py, async |client| client.removal_of(FileId(id), None, place).await)?;
+    let removal =
+        session.run(py, async |client| client.removal_of(FileId(id), None, place, is_removed).await)?;
     Ok(removal.map(|it| (it.move_number, !it.took_nothing())))
 }
 

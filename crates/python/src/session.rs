@@ -199,7 +199,11 @@ impl Session {
     /// The file at `path`, and the cursor of a scan of it from `since` to the end of all that has been acknowledged.
     fn end_cursor(&self, py: Python<'_>, path: &str, since: &str) -> PyResult<(String, String)> {
         self.run(py, async |client| {
-            let since = since.parse()?;
+            let since = since.parse::<client::FilesCursor>()?.of_one_file().cloned().ok_or_else(|| {
+                let reason = "a scan takes the cursor of one file only; for a directory or a pattern, use `read` with the \
+                              cursor, or scan with `since` and `until`";
+                Error::Invalid(reason.to_owned())
+            })?;
             let file = client.find_file(path).await?;
             Ok((file_text(&file), client.cursor_at_end_of(file.opened, path, &since).await?.to_string()))
         })

@@ -275,7 +275,7 @@ class FileSystem:
     def consumer(
         self, name: str, path: str, *, shared: bool = False, batch: int = 500, follow: bool = False, allow_gaps: bool = False
     ) -> Consumer:
-        """A file's records in batches of up to `batch`, from the place that the cluster keeps under `name`. Commit each batch.
+        """The records of a file, a directory or a pattern in batches of up to `batch`, from the place that the cluster keeps under `name`. Commit each batch.
 
         With `shared`, every worker of that name gets other batches. Otherwise this takes the name over. It stops at the end
         of the file, unless `follow` is set. `allow_gaps` goes on past records that were trimmed or lost, instead of raising.

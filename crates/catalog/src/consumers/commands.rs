@@ -128,7 +128,20 @@ impl Catalog {
         self.check_name_quota(quota_units(0))?;
         let (first, known_trim) = self.beginning_of(file)?;
         let place = ConsumerPlace::new(self.new_consumer_epoch(), is_shared, first);
-        let consumer = Consumer {
+        let consumer = self.new_consumer(name, place, known_trim);
+        self.ledgers.names.resize(consumer.owner, 0, consumer.quota_units());
+        let key = (file, ConsumerId(self.head.applied.0));
+        self.consumers.insert(key, consumer);
+        Ok(key)
+    }
+
+    pub(super) fn new_consumer(
+        &self,
+        name: &ConsumerName,
+        place: ConsumerPlace,
+        known_trim: KnownTrim,
+    ) -> Consumer {
+        Consumer {
             name: name.clone(),
             owner: self.caller,
             known_trim,
@@ -139,11 +152,7 @@ impl Catalog {
             given_from: None.into(),
             was_sought: false.into(),
             committed: self.no_committed_records().into(),
-        };
-        self.ledgers.names.resize(consumer.owner, 0, consumer.quota_units());
-        let key = (file, ConsumerId(self.head.applied.0));
-        self.consumers.insert(key, consumer);
-        Ok(key)
+        }
     }
 
     pub(super) fn open_consumer(&mut self, key: Key, is_shared: bool) -> Result<(), Refusal> {

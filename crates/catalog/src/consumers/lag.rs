@@ -1,13 +1,14 @@
 //! How far behind each consumer is. These searches are as long as the table, so they belong on a clone.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::level::Feature;
 use protocol::messages::consumers::{ConsumerId, ConsumerInfo, ConsumerPage, LagReport, ListConsumers};
 use protocol::messages::housekeeping::Retention;
 use protocol::messages::namespace::FileInfo;
-use protocol::{FileId, RecordNumber, Refusal};
+use protocol::{FileId, FilePath, RecordNumber, Refusal};
 
 use super::table::{Consumer, Key};
 use crate::{Catalog, ROOT, Uptime};
@@ -38,7 +39,22 @@ impl Catalog {
         let consumers =
             self.consumers.iter_from(from).take_while(|(key, _)| only_file.is_none_or(|it| it == key.0));
         let wanted = consumers.filter(|(_, it)| request.name.as_ref().is_none_or(|name| *name == it.name));
-        let mut described = self.describe_consumers(wanted, top, now);
+        // Whoever asks for one name is about to change its consumers, or to read a Kafka group's offsets.
+        let (unopened, is_complete) = match request.name {
+            None => self.unopened_consumers(&request.path),
+            Some(_) => (BTreeMap::new(), true),
+        };
+        if !is_complete {
+            let reason = format!(
+                "the consumers beneath {} have too many files to list; name a narrower path",
+                request.path
+            );
+            return Err(Refusal::Invalid(reason));
+        }
+        let unopened = unopened.range(from..).map(|(key, consumer)| (*key, consumer));
+        let described = self.describe_consumers(wanted, top, now).take(CONSUMERS_PER_PAGE + 1);
+        let unopened = self.describe_consumers(unopened, top, now).take(CONSUMERS_PER_PAGE + 1);
+        let mut described = BTreeMap::from_iter(described.chain(unopened)).into_iter();
         let consumers = described.by_ref().take(CONSUMERS_PER_PAGE).map(|(_, info)| info).collect();
         Ok(ConsumerPage { consumers, next: described.next().map(|(key, _)| key) })
     }
@@ -52,7 +68,13 @@ impl Catalog {
             worst.truncate(CONSUMERS_PER_REPORT);
         };
         let mut report = LagReport::default();
-        for (_, info) in self.describe_consumers(self.consumers.iter_from((ROOT, ConsumerId(0))), ROOT, now) {
+        let (unopened, _) = self.unopened_consumers(&FilePath::root());
+        let unopened = unopened.iter().map(|(key, consumer)| (*key, consumer));
+        for (_, info) in self.describe_consumers(
+            self.consumers.iter_from((ROOT, ConsumerId(0))).chain(unopened),
+            ROOT,
+            now,
+        ) {
             report.count += 1;
             report.overtaken_count += u64::from(info.is_overtaken);
             report.lag_records = report.lag_records.saturating_add(info.lag_records);

@@ -1,5 +1,6 @@
 //! The consumers of directories and patterns. Each has one owner and one epoch for all of its files, and is never evicted.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use consensus::{BadPart, PartId};
@@ -13,9 +14,11 @@ use protocol::messages::set_consumers::{
     ChangeSetConsumer, GetSetConsumer, ListSetConsumers, SETS_LISTED_MAX, SetChange, SetHandle, SetLedger,
     SetState,
 };
-use protocol::{Access, FilePath, RecordNumber, Refusal, Rights, TokenId};
+use protocol::{Access, FilePath, PathPattern, RecordNumber, Refusal, Rights, TokenId};
 use serde::{Deserialize, Serialize};
 
+use super::ConsumerPlace;
+use super::table::{Consumer, Key};
 use crate::parts::{Diff, PartBytes, PartKey, Parts, Table};
 use crate::quotas::Owner;
 use crate::snapshot::SET_CONSUMER;
@@ -23,6 +26,8 @@ use crate::{Answer, Catalog};
 
 /// This much of a ledger takes about as much memory as a name.
 const BYTES_PER_UNIT: usize = 256;
+/// How many nodes one search for unopened files may visit for each token's sets.
+const VISITS_PER_OWNER_MAX: usize = 1 << 18;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct SetConsumer {
@@ -135,6 +140,35 @@ impl Catalog {
             )));
         }
         Ok(found)
+    }
+
+    /// The consumers that workers would make on the files within `top` that they have yet to open, each under its set's id.
+    /// It also says whether that is all of them.
+    pub(super) fn unopened_consumers(&self, top: &FilePath) -> (BTreeMap<Key, Consumer>, bool) {
+        let (mut by_name, mut visits) = (BTreeMap::new(), BTreeMap::<Owner, usize>::new());
+        for (id, set) in self.set_consumers.by_id.iter().filter(|(_, set)| set.ledger.is_some()) {
+            let pattern =
+                self.resolve(&set.path).err().and_then(|_| PathPattern::with_wildcards(set.path.clone()));
+            let pattern = pattern.unwrap_or_else(|| PathPattern::beneath(set.path.clone()));
+            let start = [(&pattern.root, top), (top, &pattern.root)]
+                .into_iter()
+                .find(|(low, high)| low.is_within(high));
+            let mut unvisited = Vec::from_iter(start.and_then(|(path, _)| self.resolve(path).ok()));
+            let visits = visits.entry(set.owner).or_default();
+            while let Some(node) = unvisited.pop().filter(|_| *visits <= VISITS_PER_OWNER_MAX) {
+                *visits += 1;
+                unvisited.extend(self.children(node, None));
+                let is_unopened = self.file(node).is_some() && self.consumers.find(node, &set.name).is_none();
+                if is_unopened && self.path_of(node).parse().is_ok_and(|path| pattern.takes(&path)) {
+                    by_name.entry((node, &set.name)).or_insert((*id, set));
+                }
+            }
+        }
+        let consumers = by_name.into_iter().map(|((file, name), (id, set))| {
+            let place = ConsumerPlace::new(set.epoch, set.is_shared, RecordNumber(0));
+            ((file, id), self.new_consumer(name, place, KnownTrim::default()))
+        });
+        (consumers.collect(), visits.values().all(|count| *count <= VISITS_PER_OWNER_MAX))
     }
 
     pub(crate) fn change_set_consumer(&mut self, request: &ChangeSetConsumer) -> Result<Answer, Refusal> {

@@ -41,7 +41,7 @@ impl Client {
         self.known_level().require(Feature::SetConsumers)?;
         let set = NamedSet { client: self.clone(), name: parse_name(name)?, path: selection.path.clone() };
         let Some(state) = set.state(true).await? else {
-            return Err(Error::NoConsumer { name: name.to_owned(), path: selection.path });
+            return Err(Error::NoConsumer { name: name.to_owned(), path: selection.path.clone() });
         };
         // This stops its workers, and is refused to any token that may not remove it.
         set.change(SetChange::Open { is_shared: false }).await?;

@@ -50,24 +50,15 @@ pub struct Answer {
 }
 
 impl Client {
-    /// What the cluster knows of a file that has been removed, or moved beyond the token's path. If only its last seal can show
-    /// whether it had records from `place` on, or else from the consumer's place on, this waits for that until the client's timeout.
+    /// What the cluster knows of a file that has been removed, or moved beyond the token's path. If it has been removed, and only
+    /// its last seal can show whether it had records from `place` on, or else from the consumer's place on, this waits for that until the client's timeout.
     #[doc(hidden)]
     pub async fn removal_of(
         &self,
         file: FileId,
         consumer: Option<ConsumerName>,
         place: Option<RecordNumber>,
-    ) -> Result<Option<Removal>, Error> {
-        self.removal_within(file, consumer, place, self.config().timeout).await
-    }
-
-    async fn removal_within(
-        &self,
-        file: FileId,
-        consumer: Option<ConsumerName>,
-        place: Option<RecordNumber>,
-        timeout: Duration,
+        is_removed: bool,
     ) -> Result<Option<Removal>, Error> {
         if !self.known_level().has(Feature::Renames) {
             return Ok(None);
@@ -75,7 +66,10 @@ impl Client {
         let (request, began) = (GetRemoval { added: Added, file, consumer }, runtime::now());
         loop {
             let removal = self.call(&request).await?.map(|it| Removal { place: place.or(it.place), ..it });
-            if !removal.is_some_and(|it| it.is_undecided()) || began.elapsed() >= timeout {
+            if !is_removed
+                || !removal.is_some_and(|it| it.is_undecided())
+                || began.elapsed() >= self.config().timeout
+            {
                 return Ok(removal);
             }
             runtime::sleep(SEAL_POLL_INTERVAL).await;
@@ -154,16 +148,13 @@ impl<S: Source> Plan<S> {
             Err(refusal @ (Error::Removed | Error::Forbidden(_))) => refusal,
             answer => return answer,
         };
-        // A removed file is sealed at once, but one that has only moved may keep its lease for minutes.
-        let waits = refusal == Error::Removed || !self.follows;
-        let timeout = if waits { self.client.config().timeout } else { Duration::ZERO };
-        let place = self.consumer.is_none().then_some(done);
-        let removal = self.client.removal_within(file, self.consumer.clone(), place, timeout).await?;
+        let (place, is_removed) = (self.consumer.is_none().then_some(done), refusal == Error::Removed);
+        let removal = self.client.removal_of(file, self.consumer.clone(), place, is_removed).await?;
         let ending = match removal {
-            Some(it) if self.follows || !it.is_undecided() => {
-                Ending::OutOfReach { end: it.end, is_final: it.is_final }
-            }
-            _ => Ending::Unknown,
+            // A read that doesn't follow can't wait any longer for the seal.
+            Some(it) if is_removed && it.is_undecided() && !self.follows => Ending::Unknown,
+            Some(it) => Ending::OutOfReach { end: it.end, is_final: it.is_final },
+            None => Ending::Unknown,
         };
         let committed = self.consumer.as_ref().map(|_| removal.and_then(|it| it.place).unwrap_or_default());
         Ok(Answer { ending, committed, refusal: Some(refusal) })

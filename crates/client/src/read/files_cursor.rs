@@ -3,10 +3,14 @@
 //! That of one file is its [`Cursor`]. Any other is a [`Ledger`], whose text is `files.CLUSTER.PATH.MARK[~dLOW.HIGH][~ACCOUNT…]~CHECKSUM`.
 //! `PATH` is a checksum too. An account is a cursor with the notes `DONE.LEFT.FLAGS`, which release 0.4.0 ignores. That release
 //! can't take closed accounts or the range of dropped ones, so those are written only from level 4 on.
+//!
+//! From then on, too, a long text is compressed with zstd, and written as `filez.BASE64`.
 
 use std::fmt;
 use std::str::FromStr;
 
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use protocol::frame::crc;
 use protocol::{ClusterId, FileId, FilePath, Offset, RecordNumber};
 
@@ -17,6 +21,10 @@ use crate::Error;
 use crate::file_set::{Account, Ledger};
 
 const PREFIX: &str = "files.";
+const COMPRESSED_PREFIX: &str = "filez.";
+const UNCOMPRESSED_BYTES_MAX: usize = 2 << 10;
+/// It bounds what a stranger's cursor can make a gateway allocate. Each account has a checksum, so real ones shrink far less.
+const COMPRESSION_RATIO_MAX: usize = 32;
 const IS_CLOSED: u64 = 1;
 /// The account's cursor stands for the file's number 0.
 const HAS_NO_PLACE: u64 = 2;
@@ -105,18 +113,33 @@ impl fmt::Display for FilesCursor {
         text.extend(dropped.map(|ids| format!("~d{:x}.{:x}", ids.start().0, ids.end().0)));
         let accounts = ledger.accounts.iter().filter(|(_, it)| !(it.is_closed && places.is_for_level_3));
         text.extend(accounts.map(|(file, account)| format!("~{}", places.text_of(*file, account))));
-        write!(f, "{text}~{:08x}", crc(text.as_bytes()))
+        text += &format!("~{:08x}", crc(text.as_bytes()));
+        let is_compressible = text.len() > UNCOMPRESSED_BYTES_MAX && !places.is_for_level_3;
+        f.write_str(&is_compressible.then(|| compress(&text)).flatten().unwrap_or(text))
     }
+}
+
+fn compress(text: &str) -> Option<String> {
+    let bytes = zstd::bulk::compress(text.as_bytes(), 1).ok()?;
+    let encode = || format!("{COMPRESSED_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(&bytes));
+    (text.len() <= COMPRESSION_RATIO_MAX * bytes.len()).then(encode)
+}
+
+fn decompress(encoded: &str) -> Option<String> {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?;
+    String::from_utf8(zstd::bulk::decompress(&bytes, COMPRESSION_RATIO_MAX * bytes.len()).ok()?).ok()
 }
 
 impl FromStr for FilesCursor {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        if !text.starts_with(PREFIX) {
-            return text.parse().map(|cursor| Self(Places::One(cursor)));
-        }
-        parse_places(text).map(|places| Self(Places::Many(Box::new(places)))).ok_or_else(not_a_cursor)
+        let places = match text.strip_prefix(COMPRESSED_PREFIX) {
+            Some(encoded) => decompress(encoded).and_then(|text| parse_places(&text)),
+            None if text.starts_with(PREFIX) => parse_places(text),
+            None => return text.parse().map(|cursor| Self(Places::One(cursor))),
+        };
+        places.map(|places| Self(Places::Many(Box::new(places)))).ok_or_else(not_a_cursor)
     }
 }
 

@@ -101,11 +101,22 @@ impl Leader {
         request: GetRemoval,
         token: Option<TokenId>,
     ) -> Result<Option<Removal>, Refusal> {
-        self.query(move |catalog| {
+        let file = request.file;
+        let asking = self.query(move |catalog| {
             let scope = token.map(|token| catalog.scope_of(token, catalog.now())).transpose()?;
-            catalog.get_removal(&request, &scope.unwrap_or_else(protocol::FilePath::root))
-        })
-        .await?
+            let removal = catalog.get_removal(&request, &scope.unwrap_or_else(protocol::FilePath::root))?;
+            Ok::<_, Refusal>((removal, catalog.lease_list(file).ok()))
+        });
+        match asking.await?? {
+            // It has only moved, and may keep its lease for minutes. A wide file has no end that one server could give.
+            (Some(removal), Some(list)) if !removal.is_final => {
+                if list.leases.iter().any(|lease| lease.concurrent.is_some()) {
+                    return Ok(None);
+                }
+                Ok(Some(Removal { end: self.end_of_live_lease(file).await?, ..removal }))
+            }
+            (removal, _) => Ok(removal),
+        }
     }
 
     pub async fn get_chunk_size(self: Arc<Self>, _: GetChunkSize) -> Result<ChunkSize, Refusal> {

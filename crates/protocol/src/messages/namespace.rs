@@ -210,7 +210,8 @@ pub struct GetRemoval {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Removal {
     pub move_number: u64,
-    /// The number after its last record. It may rise until it `is_final`, which takes the file's last seals.
+    /// The number after its last record. It may rise until it `is_final`, which takes the file's last seals. In a file that
+    /// has only moved, it covers every record that has been acknowledged.
     pub end: RecordNumber,
     pub is_final: bool,
     /// The lowest number that the consumer hadn't committed, if the file had that consumer.

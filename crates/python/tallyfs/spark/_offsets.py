@@ -17,7 +17,7 @@ class Offset:
     cluster: str | None = None
     """Every cluster gives out the same ids. It is None before the first file, and in a checkpoint of 0.2.0."""
     places: Places = field(default_factory=dict)
-    """The next number in each file. A file that it lacks is read from its oldest record."""
+    """The next number in each file. A file that it lacks has come since the stream began."""
     starts: Places = field(default_factory=dict)
     """Where the batch begins, in each file of which it has any numbers."""
     known_trims: Places = field(default_factory=dict)

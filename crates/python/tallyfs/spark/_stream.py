@@ -100,6 +100,11 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             places = _for_each_left(files, lambda file: file.number_at(since))
             origins = _origins(files)
             trims = _ahead_of(places, _for_each_left(files, lambda file: file.numbers().trimmed_below))
+        else:
+            numbers = _for_each_left(files, _File.numbers)
+            places = {id: it.first for id, it in numbers.items()}
+            origins = _origins(files)
+            trims = _ahead_of(places, {id: it.trimmed_below for id, it in numbers.items()})
         return Offset(departures.cluster, places, known_trims=trims, next_move=departures.next_move, origins=origins).to_json()
 
     def prepareForTriggerAvailableNow(self) -> None:
@@ -117,14 +122,16 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         files = [file for file in files if file.id in numbers]
         ends = _for_each_left(files, lambda file: self._end(file, numbers[file.id], before.places.get(file.id)))
         new = {id: numbers[id] for id, end in ends.items() if id not in before.places and end is not None}
-        places = before.places | {id: it.first for id, it in new.items()}
+        # An offset that has a move has a place in every file that the stream began with. Any other is owed from number 0.
+        from_oldest = new if before.next_move is None else {}
+        places = before.places | dict.fromkeys(new, 0) | {id: it.first for id, it in from_oldest.items()}
         stops = {id: end for id, end in ends.items() if end is not None and end > places[id]}
         if not stops and not new:
             if before.next_move is None or after.next_move is None or has_passed_gap:
                 return start if after.next_move is None else after.to_json()
             return start if 0 <= after.next_move - before.next_move < _UNSAVED_MOVES_MAX else after.to_json()
-        known_trims = _ahead_of(places, before.known_trims | {id: it.trimmed_below for id, it in new.items()})
-        origins = before.origins | _origins([file for file in files if file.id in new])
+        known_trims = _ahead_of(places, before.known_trims | {id: it.trimmed_below for id, it in from_oldest.items()})
+        origins = before.origins | _origins([file for file in files if file.id in from_oldest])
         batch = Offset(files[0].cluster, places | stops, {id: places[id] for id in stops}, known_trims, after.next_move, origins)
         if isinstance(limit, ReadMaxBytes):
             smallest = _for_each([file for file in files if file.id in stops], lambda file: self._splits(file, batch, 1))
@@ -181,7 +188,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
 
     def _pass_removal(self, id: str, offset: Offset, next_move: int, has_departed: bool) -> bool:
         """Fails, or says that it has passed a gap, if a move from the offset's on and before `next_move` removed unread records."""
-        move, is_gap = _native.removal_of(self.fs._session, int(id), offset.places.get(id, 0)) or (None, has_departed)
+        move, is_gap = _native.removal_of(self.fs._session, int(id), offset.places.get(id, 0), True) or (None, has_departed)
         if move is not None and move >= next_move:
             return False
         is_gap = is_gap and (move is None or move >= (offset.next_move or 0))
@@ -218,7 +225,8 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             except NotFound:
                 self.unjudged.add(id)
             except Denied as error:
-                if not self.options.allow_gaps:
+                _, is_gap = _native.removal_of(self.fs._session, int(id), offset.places.get(id, 0), False) or (None, True)
+                if is_gap and not self.options.allow_gaps:
                     raise Denied(
                         f"the file with id {id} has left {self.options.path}, and may have unread records ({error}); "
                         "use a token that can read it there, put it back, or set the option allow_gaps to go on without them"

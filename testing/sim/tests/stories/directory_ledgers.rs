@@ -103,7 +103,7 @@ fn following() -> ReadOptions {
 }
 
 /// A job that keeps a cursor of `/d` as text.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 struct Job(Option<String>);
 
 impl Job {
@@ -217,13 +217,14 @@ fn a_file_that_goes_beyond_the_token_stops_only_those_who_had_not_finished_it() 
             let mut readers =
                 Readers::open(&cluster.client_of(cluster.create_token(Rights::READ, "/d").await)).await;
             readers.expect("a a").await;
-            sleep(LEASE_LIFE).await;
+            put(&client, "/d/finished", "b").await;
+            readers.expect("b").await;
             mv(&client, "/d/finished", "/finished").await;
             readers.expect("").await;
             mv(&client, "/d/unfinished", "/unfinished").await;
-            put(&client, "/unfinished", "b").await;
-            sleep(3 * SECOND).await;
-            for outcome in &readers.run().await[..4] {
+            put(&client, "/unfinished", "c").await;
+            let at_once = readers.job.run(&readers.client).await;
+            for outcome in readers.run().await[..4].iter().chain([&at_once]) {
                 assert!(matches!(outcome.as_ref().unwrap_err().cause(), Error::Forbidden(_)), "{outcome:?}");
             }
         });
@@ -240,6 +241,13 @@ fn a_new_file_that_is_trimmed_before_it_is_found_stops_every_reader() {
         readers.expect("").await;
         sleep(5 * SECOND).await;
         put_and_trim(cluster, &client, "/d/new").await;
+        if client.known_level() == Level(4) {
+            let listed = client.list_consumers("/d").await.unwrap();
+            assert!(
+                listed.len() == 4 && listed.iter().all(|it| it.is_overtaken && it.lag_records > 0),
+                "{listed:?}"
+            );
+        }
         for outcome in readers.run().await {
             let cause = outcome.as_ref().unwrap_err().cause();
             assert!(matches!(
@@ -435,7 +443,7 @@ fn a_cursor_stays_small_and_stops_at_a_file_that_comes_back_after_its_place_has_
         mv(&client, "/d/later", "/later").await;
         sleep(LEASE_LIFE).await;
         assert_eq!(job.run(&client).await.unwrap(), "");
-        assert_eq!(job.0.as_ref().unwrap().matches('~').count(), 256 + 2);
+        assert!(job.0.as_ref().unwrap().len() < 4000, "{job:?}");
         mv(&client, "/first", "/d/first").await;
         assert_eq!(*job.run(&client).await.unwrap_err().cause(), Error::ForgottenPlace);
         let allowing = ReadOptions { allow_repeats: true, ..ReadOptions::default() };

@@ -14,6 +14,7 @@ mod crowded_seals;
 mod cut_records;
 mod dead_disks;
 mod directories;
+mod directory_histories;
 mod directory_ledgers;
 mod ended_tokens;
 mod every_start;

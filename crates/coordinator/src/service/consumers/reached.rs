@@ -119,6 +119,24 @@ impl Leader {
         }
     }
 
+    /// The number after every record that has been acknowledged, in a file whose one lease numbers its own (T4).
+    pub(in crate::service) async fn end_of_live_lease(
+        self: &Arc<Self>,
+        file: FileId,
+    ) -> Result<RecordNumber, Refusal> {
+        let unknown =
+            || Refusal::Unavailable("the file's end is unknown while its lease changes hands".to_owned());
+        let question = self.read(|catalog| {
+            let live = catalog.live_lease(file)?;
+            let lease = LeaseId { file, version: live.lease };
+            Some((live.base, TailViaLeader { lease, from: catalog.lease(lease)?.commit, wait: false }))
+        });
+        let (base, request) = question.ok_or_else(unknown)?;
+        let (lease, counting) = (request.lease, self.clone().count_records(request, Self::caller()));
+        let count = self.consumers.counts.asking.fresh(lease, counting).await.ok().flatten();
+        Ok(base + count.ok_or_else(unknown)?)
+    }
+
     async fn count_records(
         self: Arc<Self>,
         request: TailViaLeader,
