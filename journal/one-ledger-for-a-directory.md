@@ -40,6 +40,7 @@ A wrong guess: a ledger was at first saved only when its open accounts changed, 
 - Spark follows these rules, and keeps every departed file, but with its own code in `_stream.py`. Moving it needs the ledger behind a Python class, and a checkpoint that stays a flat dictionary.
 - The simulator's random runs have no workload for directories. `stories/directory_histories.rs` has random histories with one fault, and no trims, tokens, restores or wide files. It never reaches the 256, which no seed can shrink.
 - `consumer seek` and `show` take one file. `consumer list` has no row for a file that left before any worker opened it, nor for any unopened file below level 4. The metrics stop counting such files once one token's sets have 262,144 names.
+- A cursor keeps no paths, so a file that left before its run began is labelled with the directory's.
 - A consumer over HTTP, and a Python scan from a cursor, take one file.
 - Below level 4, a saved cursor reads a file again if that is undeleted after it was finished, or comes back after 256 others have left.
 - One tenant's moves can still push another's out of the cluster's table, which stops its cursors.

@@ -1,6 +1,6 @@
 # L1385: A Spark stream skipped what retention took from a new file
 
-**Found by** looking for [L1372](L1372-a-consumer-passed-a-trim-in-a-new-file.md)'s mistake elsewhere.
+**Found by** an independent test of the Spark source. It is [L1372](L1372-a-consumer-passed-a-trim-in-a-new-file.md)'s mistake in other code.
 
 **How it showed.** A file that was made and trimmed between two batches was read from its oldest record, with no error.
 

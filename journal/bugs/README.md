@@ -126,6 +126,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L1379](L1379-a-new-token-skipped-rotated-files.md) | Fixed | A directory's consumer skipped a rotated file once its token had been replaced |
 | [L1380](L1380-a-cursor-passed-a-restore.md) | Fixed | A directory's cursor passed a restore if the directory had been empty |
 | [L1385](L1385-a-stream-passed-a-trim-in-a-new-file.md) | Fixed | A Spark stream skipped what retention took from a new file |
+| [L1388](L1388-a-stream-passed-a-removal-in-a-trigger.md) | Fixed | A Spark stream passed a file that was removed during a trigger |
 
 | Wrong answers | State | What happened |
 |---|---|---|
@@ -345,6 +346,8 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W1285](W1285-a-younger-file-reused-its-numbers.md) | **Open** | After a restore, a file that was younger than the backup gives its offsets and numbers again |
 | [W1286](W1286-a-restore-forgot-a-give-up.md) | **Open** | A restore forgets a give-up, and readers then pass the lost record |
 | [W1287](W1287-a-stale-tail-after-a-restore.md) | **Open** | After a restore, a dead primary's unacknowledged tail takes offsets that were acknowledged |
+| [W1389](W1389-a-streams-path-was-the-directorys.md) | Fixed | A stream's `path` was the directory's for files that had been rotated out |
+| [W1390](W1390-a-streams-since-ignored-later-files.md) | Fixed | A stream's `since` didn't apply to files that it found later |
 
 | Hangs and crashes | State | What happened |
 |---|---|---|
@@ -542,6 +545,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H1432](H1432-a-late-leader-blamed-servers.md) | Fixed | A leader blamed servers for its own lateness |
 | [H1386](H1386-a-cursor-outgrew-the-url.md) | Fixed | The gateway refused its own cursor of a large directory |
 | [H1387](H1387-python-refused-directories.md) | Fixed | Python and HTTP refused directories where the manual offered them |
+| [H1391](H1391-a-stream-died-when-nothing-matched.md) | Fixed | A stream of a pattern died at a rotation |
 
 | Security | State | What happened |
 |---|---|---|

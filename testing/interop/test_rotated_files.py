@@ -402,3 +402,38 @@ def test_a_stream_fails_at_a_new_file_that_was_trimmed_before_it_was_found(clust
     cluster.run("trim", f"{path}/new", "--before", str(2 << 20), "--yes")
     with pytest.raises(tallyfs.Trimmed):
         batch(reader, first, plan(reader, first))
+
+
+def test_a_stream_fails_at_a_file_that_is_removed_unread_just_after_it_was_listed(cluster, fs, path, monkeypatch):
+    for name in ["busy", "removed"]:
+        fill(fs, f"{path}/{name}", [0])
+    reader = stream(cluster, path)
+    first, listing = plan(stream(cluster, path)), reader._at_path
+    for name in ["busy", "removed"]:
+        fill(fs, f"{path}/{name}", [1])
+    monkeypatch.setattr(reader, "_at_path", lambda offset: (listing(offset), fs.rm(f"{path}/removed"))[0])
+    with pytest.raises(tallyfs.NotFound, match="has been removed"):
+        reader.latestOffset(first, ReadAllAvailable())
+
+
+def test_a_stream_of_a_pattern_outlasts_its_only_match_and_names_that_by_its_last_path(cluster, fs, path):
+    fill(fs, f"{path}/app.log", [0])
+    reader = stream(cluster, f"{path}/*.log")
+    offset = plan(reader)
+    fs.mv(f"{path}/app.log", f"{path}/app.log.1")
+    for number in [1, 2]:
+        fill(fs, f"{path}/app.log.1", [number])
+        start, offset = offset, plan(reader, offset)
+        assert batch(reader, start, offset) == [number]
+        assert {split.path for part in reader.partitions(start, offset) for split in part.value} == {f"{path}/app.log"}
+
+
+def test_a_streams_since_applies_to_a_file_that_is_moved_in_later(cluster, fs, path):
+    fs.mkdir(f"{path}/in")
+    fill(fs, f"{path}/staged", [0])
+    time.sleep(3)
+    reader = stream(cluster, f"{path}/in", since="0s")
+    first = plan(reader)
+    fill(fs, f"{path}/staged", [1])
+    fs.mv(f"{path}/staged", f"{path}/in/app")
+    assert batch(reader, first, plan(reader, first)) == [1]

@@ -1,6 +1,7 @@
 //! Questions about a file that has been found, which go by its id. Python holds such a file as JSON.
 
 use client::{Error, FileId, FoundFile, RecordNumber};
+use protocol::{FilePath, PathPattern};
 use pyo3::prelude::*;
 
 use crate::errors::raise;
@@ -21,9 +22,21 @@ fn fields(file: FoundFile) -> FileFields {
     (file_text(&file), file.opened.cluster.to_string(), file.opened.file.0, file.path)
 }
 
+/// A stream waits for a pattern to match, as any follower does.
 #[pyfunction]
 pub fn find_files(py: Python<'_>, session: &Session, path: &str) -> PyResult<Vec<FileFields>> {
-    session.run(py, async |client| Ok(client.find_files(path).await?.into_iter().map(fields).collect()))
+    let is_pattern = |it: &FilePath| PathPattern::with_wildcards(it.clone()).is_some();
+    session.run(py, async |client| match client.find_files(path).await {
+        Err(Error::NotFound(missing)) if is_pattern(&missing) => Ok(Vec::new()),
+        found => Ok(found?.into_iter().map(fields).collect()),
+    })
+}
+
+/// The microseconds since 1970 that a time stands for now, which may be given as so long ago.
+#[pyfunction]
+pub fn resolve_time(time: &str) -> PyResult<u128> {
+    let time = client::parse_time(time).map_err(raise)?;
+    Ok(time.duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_micros())
 }
 
 #[pyfunction]
@@ -43,8 +56,8 @@ pub fn find_moved_file(py: Python<'_>, session: &Session, path: String, id: u64)
     })
 }
 
-/// The cluster, the first move that it remembers, its next move, and each departure's move and file.
-type DepartureFields = (String, u64, u64, Vec<(u64, u64)>);
+/// The cluster, the first move that it remembers, its next move, and each departure's move, file and path.
+type DepartureFields = (String, u64, u64, Vec<(u64, u64, String)>);
 
 #[pyfunction]
 pub fn list_departures(
@@ -54,7 +67,8 @@ pub fn list_departures(
     first_move: Option<u64>,
 ) -> PyResult<DepartureFields> {
     let listed = session.run(py, async |client| client.list_departures(path, first_move).await)?;
-    let departures = listed.departures.iter().map(|it| (it.move_number, it.file.0)).collect();
+    let departures = listed.departures.iter().zip(&*listed.paths);
+    let departures = departures.map(|(it, path)| (it.move_number, it.file.0, path.to_string())).collect();
     Ok((listed.cluster.to_string(), listed.remembered.start, listed.remembered.end, departures))
 }
 
@@ -70,7 +84,8 @@ pub fn removal_of(
     let place = Some(RecordNumber(place));
     let removal =
         session.run(py, async |client| client.removal_of(FileId(id), None, place, is_removed).await)?;
-    Ok(removal.map(|it| (it.move_number, !it.took_nothing())))
+    // The end of a file that has only moved covers all that has been acknowledged, though it isn't final.
+    Ok(removal.map(|it| (it.move_number, !it.took_nothing() && (is_removed || !it.is_undecided()))))
 }
 
 /// The file's first number, the number below which it is trimmed, and the next that the catalog will give.

@@ -32,7 +32,7 @@ mod _native {
     #[pymodule_export]
     use crate::found_file::{
         end_number, find_files, find_moved_file, followed_numbers, is_file, list_departures, number_at_time,
-        numbered_splits, removal_of, start_offset,
+        numbered_splits, removal_of, resolve_time, start_offset,
     };
     #[pymodule_export]
     use crate::read::{Reader, Record};

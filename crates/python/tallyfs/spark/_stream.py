@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from datetime import datetime, timedelta, timezone
 from itertools import zip_longest
 from typing import Any, TypeVar
 
@@ -68,6 +69,8 @@ class _Departures:
     next_move: int
     moves: dict[str, int]
     """The first move that took each file out of the directory, by the file's id."""
+    paths: dict[str, str]
+    """The last path that each of those left."""
     has_gap: bool
 
 
@@ -92,11 +95,12 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         places: Places = {}
         origins: Places = {}
         trims: Places = {}
+        since = None if self.options.since is None else _resolved(self.options.since)
         if (number := self.options.from_number) is not None:
             if not _native.is_file(self.fs._session, self.options.path):
                 raise Invalid("each file has its own numbers, so a directory or a pattern takes no option from_number")
             places = {file.id: number for file in files}
-        elif (since := self.options.since) is not None:
+        elif since is not None:
             places = _for_each_left(files, lambda file: file.number_at(since))
             origins = _origins(files)
             trims = _ahead_of(places, _for_each_left(files, lambda file: file.numbers().trimmed_below))
@@ -105,7 +109,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             places = {id: it.first for id, it in numbers.items()}
             origins = _origins(files)
             trims = _ahead_of(places, {id: it.trimmed_below for id, it in numbers.items()})
-        return Offset(departures.cluster, places, known_trims=trims, next_move=departures.next_move, origins=origins).to_json()
+        return Offset(departures.cluster, places, {}, trims, departures.next_move, origins, since=since).to_json()
 
     def prepareForTriggerAvailableNow(self) -> None:
         self.final_ends = _for_each_left(self._at_path(Offset()), _File.end)
@@ -117,14 +121,13 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
     def latestOffset(self, start: Json, limit: ReadLimit) -> Json:
         """A file that has been removed keeps its place, so that it isn't read again if it is undeleted."""
         before = Offset.parse(start)
-        files, after, has_passed_gap = self._files(before)
-        numbers = _for_each_left(files, _File.numbers)
-        files = [file for file in files if file.id in numbers]
+        files, numbers, after, has_passed_gap = self._files(before)
         ends = _for_each_left(files, lambda file: self._end(file, numbers[file.id], before.places.get(file.id)))
         new = {id: numbers[id] for id, end in ends.items() if id not in before.places and end is not None}
-        # An offset that has a move has a place in every file that the stream began with. Any other is owed from number 0.
-        from_oldest = new if before.next_move is None else {}
-        places = before.places | dict.fromkeys(new, 0) | {id: it.first for id, it in from_oldest.items()}
+        starts = _for_each_left([file for file in files if file.id in new], lambda file: _start_of_new(file, new[file.id], before))
+        places = before.places | dict.fromkeys(new, 0) | starts
+        # Any trim of these took nothing that is owed.
+        from_oldest = {id: it for id, it in new.items() if before.next_move is None or places[id] > 0}
         stops = {id: end for id, end in ends.items() if end is not None and end > places[id]}
         if not stops and not new:
             if before.next_move is None or after.next_move is None or has_passed_gap:
@@ -132,12 +135,14 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             return start if 0 <= after.next_move - before.next_move < _UNSAVED_MOVES_MAX else after.to_json()
         known_trims = _ahead_of(places, before.known_trims | {id: it.trimmed_below for id, it in from_oldest.items()})
         origins = before.origins | _origins([file for file in files if file.id in from_oldest])
-        batch = Offset(files[0].cluster, places | stops, {id: places[id] for id in stops}, known_trims, after.next_move, origins)
+        paths = after.paths | {file.id: file.path for file in files if file.id in stops}
+        firsts = {id: places[id] for id in stops}
+        batch = Offset(files[0].cluster, places | stops, firsts, known_trims, after.next_move, origins, paths, before.since)
         if isinstance(limit, ReadMaxBytes):
             smallest = _for_each([file for file in files if file.id in stops], lambda file: self._splits(file, batch, 1))
             stops |= _ends_within(smallest, limit.max_bytes)
         # A batch that ended among trimmed numbers would leave the next one to report them.
-        stops = {id: max(stop, numbers[id].trimmed_below) for id, stop in stops.items()}
+        stops = {id: max(stop, places[id], numbers[id].trimmed_below) for id, stop in stops.items()}
         return replace(batch, places=places | stops).to_json()
 
     def partitions(self, start: Json, end: Json) -> list[InputPartition]:
@@ -148,8 +153,8 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         if batch.cluster is None:  # Release 0.2.0 saved only the ends.
             batch = replace(batch, starts=Offset.parse(start).places)
             grown = {id for id, number in batch.places.items() if number > batch.starts.get(id, 0)}
-        found = self._at_path(batch)
-        files = [file for file in found if file.id in grown] + self._moved(batch, grown - {file.id for file in found})
+        found = [file for file in self._at_path(batch) if file.id in grown and file.path == batch.paths.get(file.id, file.path)]
+        files = found + self._moved(batch, grown - {file.id for file in found})
         splits = _for_each_left(files, lambda file: self._splits(file, batch, self.options.split_bytes))
         if (missing := grown - splits.keys()) and not self.options.allow_gaps:
             raise NotFound(
@@ -161,8 +166,11 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
     def read(self, partition: InputPartition | None) -> Iterator[Any]:
         return read_partition(self.fs, partition, self.schema, self.options)
 
-    def _files(self, offset: Offset) -> tuple[list[_File], Offset, bool]:
-        """The files that are at the path or have been there, the offset that follows if none has anything new, and whether that is past a gap."""
+    def _files(self, offset: Offset) -> tuple[list[_File], dict[str, _Numbers], Offset, bool]:
+        """The files that are at the path or have been there, with their numbers.
+
+        It also gives the offset that follows if none has anything new, and whether that is past a gap.
+        """
         found = self._at_path(offset)
         departures = self._departures(offset)
         next_move = departures.next_move
@@ -172,8 +180,10 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         for id in departed:
             self.gone.pop(id, None)
         known = set(offset.places) | departed
-        after = replace(offset, cluster=departures.cluster, starts={}, next_move=next_move)
-        moved = self._moved(offset, known.union(self.final_ends or ()) - {file.id for file in found})
+        absent = known.union(self.final_ends or ()) - {file.id for file in found}
+        paths = {id: path for id, path in (offset.paths | departures.paths).items() if id in absent}
+        after = replace(offset, cluster=departures.cluster, starts={}, next_move=next_move, paths=paths)
+        moved = self._moved(after, absent)
         is_replaced = (moved or offset.places) and len(found) == 1 and found[0].id not in offset.places
         if is_replaced and not self.options.allow_gaps and _native.is_file(self.fs._session, self.options.path):
             raise NotFound(
@@ -182,9 +192,11 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             )
         if self.final_ends is not None:
             self.final_ends |= _for_each_left([file for file in moved if file.id not in self.final_ends], _File.end)
-        self.unjudged -= {file.id for file in found + moved}
+        # Only a file that answers after the departures were listed can't have been removed by a move that `after` has passed.
+        numbers = _for_each_left(found + moved, _File.numbers)
+        self.unjudged = self.unjudged.union(file.id for file in found + moved) - numbers.keys()
         gaps = [self._pass_removal(id, offset, next_move, id in departed) for id in sorted(self.unjudged)]
-        return found + moved, after, any(gaps) or departures.has_gap
+        return [file for file in found + moved if file.id in numbers], numbers, after, any(gaps) or departures.has_gap
 
     def _pass_removal(self, id: str, offset: Offset, next_move: int, has_departed: bool) -> bool:
         """Fails, or says that it has passed a gap, if a move from the offset's on and before `next_move` removed unread records."""
@@ -210,7 +222,8 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             if not self.options.allow_gaps:
                 raise NotFound(f"{gap}; set the option allow_gaps to go on without any that it never saw")
             print(f"tallyfs: {gap}", file=sys.stderr)
-        return _Departures(cluster, next_move, {str(id): move for move, id in reversed(departures)}, has_gap)
+        moves = {str(id): move for move, id, _ in reversed(departures)}
+        return _Departures(cluster, next_move, moves, {str(id): path for _, id, path in departures}, has_gap)
 
     def _at_path(self, offset: Offset) -> list[_File]:
         files = [self._file(offset, fields) for fields in _native.find_files(self.fs._session, self.options.path)]
@@ -221,16 +234,17 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
     def _moved(self, offset: Offset, ids: set[str]) -> list[_File]:
         def find(id: str) -> _File | None:
             try:
-                return self._file(offset, _native.find_moved_file(self.fs._session, self.options.path, int(id)))
+                return self._file(offset, _native.find_moved_file(self.fs._session, offset.paths.get(id, self.options.path), int(id)))
             except NotFound:
                 self.unjudged.add(id)
             except Denied as error:
                 _, is_gap = _native.removal_of(self.fs._session, int(id), offset.places.get(id, 0), False) or (None, True)
+                gap = f"the file with id {id} has left {self.options.path}, and may have unread records ({error})"
                 if is_gap and not self.options.allow_gaps:
-                    raise Denied(
-                        f"the file with id {id} has left {self.options.path}, and may have unread records ({error}); "
-                        "use a token that can read it there, put it back, or set the option allow_gaps to go on without them"
-                    ) from None
+                    remedy = "use a token that can read it there, put it back, or set the option allow_gaps to go on without them"
+                    raise Denied(f"{gap}; {remedy}") from None
+                if is_gap and id not in self.gone:
+                    print(f"tallyfs: {gap}", file=sys.stderr)
             self.gone[id] = time.monotonic() + _RECHECK_SECONDS
             return None
 
@@ -272,6 +286,19 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         return splits
 
 
+def _resolved(time: str) -> str:
+    return (datetime.fromtimestamp(0, timezone.utc) + timedelta(microseconds=_native.resolve_time(time))).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def _start_of_new(file: _File, numbers: _Numbers, offset: Offset) -> int:
+    """An offset that has a move has a place in every file that the stream began with. Any other is owed whole, or from `since`."""
+    if offset.next_move is None:
+        return numbers.first
+    start = 0 if offset.since is None else file.number_at(offset.since)
+    # Unless a record from before that time is left, a trim may have taken later ones.
+    return start if start > numbers.trimmed_below else 0
+
+
 def _ahead_of(places: Places, trims: Places) -> Places:
     return {id: below for id, below in trims.items() if below > places.get(id, below)}
 
@@ -311,7 +338,7 @@ def _ends_within(splits: dict[str, list[Split]], max_bytes: int) -> Places:
     for one_of_each in zip_longest(*splits.values()):
         for split in filter(None, one_of_each):
             assert split.to_number is not None, "a stream's splits are by numbers"
-            ends[str(split._file)] = split.to_number
+            ends[str(split._file)] = max(split.to_number, ends.get(str(split._file), 0))
             max_bytes -= split.size
         if max_bytes <= 0:
             break

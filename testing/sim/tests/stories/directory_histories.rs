@@ -12,7 +12,7 @@ use std::time::Duration;
 use client::{Client, ConsumeOptions, Error, FilesCursor, OnGap, ReadOptions, Record};
 use protocol::level::Level;
 use runtime::{sleep, timeout};
-use tallyfs_sim::{Cluster, Settings, Story};
+use tallyfs_sim::{Cluster, QueueFile, Settings, Stop, Story};
 
 use crate::hidden_losses::story::SECOND;
 
@@ -41,7 +41,9 @@ async fn make_history(cluster: &Cluster, client: &Client, removes: bool) -> Vec<
     for step in 0..STEPS {
         sleep(Duration::from_millis(below(3) * below(400))).await;
         if step == STEPS / 2 {
-            cluster.leader().restart();
+            let leader = cluster.leader();
+            leader.stop(Stop::Crash);
+            leader.restart();
             sleep(5 * SECOND).await;
         }
         let nth = below(files.len() as u64 + 1) as usize;
@@ -55,10 +57,7 @@ async fn make_history(cluster: &Cluster, client: &Client, removes: bool) -> Vec<
         match below(10) {
             0 if removes => {
                 cluster.release(
-                    &tallyfs_sim::QueueFile {
-                        id: client.stat(&old_path).await.unwrap().id,
-                        path: old_path.clone(),
-                    },
+                    &QueueFile { id: client.stat(&old_path).await.unwrap().id, path: old_path.clone() },
                     client::Offset(u64::MAX),
                 );
                 client.remove(&old_path, false).await.unwrap();
