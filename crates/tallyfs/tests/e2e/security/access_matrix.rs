@@ -61,7 +61,7 @@ fn needs(method: u16) -> Needs {
         738 | 739 | 745 => Needs::AdminTarget,
         420 | 421 | 530 => Needs::Chunkserver,
         670 | 671 => Needs::Coordinator,
-        250..=255 | 257 | 830 | 831 => Needs::ReadTarget,
+        250..=255 | 257 | 830 | 831 | 1060..=1062 => Needs::ReadTarget,
         256 => Needs::Observer,
         270 => Needs::AnyRightOnTarget,
         271 | 880 => Needs::AppendTarget,
