@@ -333,7 +333,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W1100](W1100-an-offset-that-readers-pass.md) | Fixed | At level 2, a retried Kafka batch in a wide file was acknowledged at the offset of the copy that readers pass |
 | [W1371](W1371-dead-letters-followed-a-moved-file.md) | Fixed | Dead letters went to a file that had been moved aside |
 | [W1375](W1375-a-snapshots-cursor-elsewhere.md) | Fixed | A directory's cursor from a snapshot was accepted elsewhere |
-| [W1378](W1378-a-file-that-came-back-was-read-again.md) | Fixed | A file that was moved out and back was read again |
+| [W1378](W1378-a-file-that-came-back-was-read-again.md) | **Partly open** | A file that was moved out and back was read again |
 | [W1382](W1382-a-replaced-consumer-took-its-name-back.md) | Fixed | A replaced consumer of a directory took its name back |
 | [BW2](BW2-a-full-table-forgot-producers.md) | Fixed | A full table forgot Kafka producers that could still be retrying |
 | [BW4](BW4-two-gateways-took-a-groups-commits.md) | Fixed | A group's old gateway could undo a commit that its new one had answered |

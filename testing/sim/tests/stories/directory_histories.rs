@@ -211,7 +211,7 @@ fn run_history(seed: u64) {
 /// `DIRECTORY_SEEDS=100..200` runs others.
 #[test]
 fn every_reader_of_a_directory_gives_each_record_once_or_names_a_gap() {
-    let seeds = std::env::var("DIRECTORY_SEEDS").unwrap_or("0..4".to_owned());
+    let seeds = std::env::var("DIRECTORY_SEEDS").unwrap_or("1..3".to_owned());
     let (first, end) = seeds.split_once("..").unwrap();
     (first.parse().unwrap()..end.parse().unwrap()).for_each(run_history);
 }

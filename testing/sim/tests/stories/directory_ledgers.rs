@@ -432,7 +432,17 @@ fn a_consumer_that_is_removed_from_its_directory_begins_afresh() {
 
 #[test]
 fn a_cursor_stays_small_and_stops_at_a_file_that_comes_back_after_its_place_has_gone() {
-    story(4, false).tell(async |_, client| {
+    come_back_after_many_others(4);
+}
+
+#[test]
+#[should_panic(expected = "it was read again")] // Known bug W1378
+fn a_cursor_stops_at_a_file_that_comes_back_after_its_place_has_gone_before_the_upgrade_is_finalized() {
+    come_back_after_many_others(3);
+}
+
+fn come_back_after_many_others(level: u8) {
+    story(level, false).tell(async move |_, client| {
         let mut job = Job::default();
         put(&client, "/d/first", "a").await;
         assert_eq!(job.run(&client).await.unwrap(), "a");
@@ -443,9 +453,9 @@ fn a_cursor_stays_small_and_stops_at_a_file_that_comes_back_after_its_place_has_
         mv(&client, "/d/later", "/later").await;
         sleep(LEASE_LIFE).await;
         assert_eq!(job.run(&client).await.unwrap(), "");
-        assert!(job.0.as_ref().unwrap().len() < 4000, "{job:?}");
+        assert!(level == 3 || job.0.as_ref().unwrap().len() < 4000, "{job:?}");
         mv(&client, "/first", "/d/first").await;
-        assert_eq!(*job.run(&client).await.unwrap_err().cause(), Error::ForgottenPlace);
+        assert_eq!(*job.run(&client).await.expect_err("it was read again").cause(), Error::ForgottenPlace);
         let allowing = ReadOptions { allow_repeats: true, ..ReadOptions::default() };
         assert_eq!(job.run_with(&client, allowing).await.unwrap(), "a");
     });
