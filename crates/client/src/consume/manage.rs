@@ -75,10 +75,11 @@ impl NamedConsumer {
                     | ConsumerChange::OpenInSet { is_shared: true, .. },
                     Some(ConsumerState { is_shared: true, .. }),
                 ) if self.client.token_id().is_none() => Ok(state),
-                (ConsumerChange::Open { .. } | ConsumerChange::OpenInSet { .. }, _)
-                    if !is_seek && crate::relayed::current_request().is_none() =>
-                {
-                    self.client.call(&request).await
+                (ConsumerChange::Open { .. } | ConsumerChange::OpenInSet { .. }, _) if !is_seek => {
+                    match crate::relayed::current_request() {
+                        Some(_) => self.client.send_change(&request).await,
+                        None => self.client.call(&request).await,
+                    }
                 }
                 (ConsumerChange::Open { .. } | ConsumerChange::OpenForGroup { .. }, _) | (_, Some(_)) => {
                     self.client.send_change(&request).await
