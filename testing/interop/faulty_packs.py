@@ -14,7 +14,7 @@ def append_faulty_pack(cluster: Any, token: str | None, path: str) -> None:
     writer = wire.Tenant(cluster, token)
     lease = writer.lease(file := writer.create(path))
     faulty = wire.frame(1, 0, b"not zstd", wire.crc(b"not zstd"), flags=wire.ZSTD_PACK)
-    writer.connect(lease.primary, file).call(wire.APPEND, lease.id + wire.numbers(1, 0), faulty)
+    writer.connect(lease.primary, file).call(wire.APPEND, lease.append(1, 0), faulty)
 
 
 @contextlib.contextmanager

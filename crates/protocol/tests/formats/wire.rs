@@ -140,7 +140,7 @@ proptest! {
             namespace: Open Stat List ListFiles GetChunkSize ListDepartures GetRemoval MakeDirectory Rename Remove;
             amendments: ListAmendments ListCuts;
             layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease DeclareRetryTime;
-            batches: ClaimBatch FinishBatch IsSoleSender;
+            batches: ClaimBatch FindBatchFile FinishBatch IsSoleSender;
             consumers: CommitRange GetCommittedRecords FindConsumersHorizon AdvanceDirectoryPlace;
             set_consumers: GetSetConsumer ListSetConsumers ChangeSetConsumer;
             places: FindTime FindFrame FindLastStamp SetTimeBack;

@@ -11,7 +11,9 @@ use futures::future::BoxFuture;
 use protocol::frame::Header;
 use protocol::level::{Added, Level};
 use protocol::messages::amendments::{ListAmendments, ListCuts};
-use protocol::messages::batches::{BatchId, ClaimBatch, FinishBatch, FirstRecord, IsSoleSender};
+use protocol::messages::batches::{
+    BatchId, ClaimBatch, FindBatchFile, FinishBatch, FirstRecord, IsSoleSender,
+};
 use protocol::messages::changes::{GetRevision, Once};
 use protocol::messages::coding::{self, CheckPieces, CodingRule, GetCoding};
 use protocol::messages::consumers::{
@@ -19,6 +21,7 @@ use protocol::messages::consumers::{
     FindConsumersHorizon, GetCommittedRecords, GetConsumer, ListConsumers, RenewClaim,
 };
 use protocol::messages::data::{Append, Check, MAX_READ_BYTES, Ping, Read, ReportDamage, Tail};
+use protocol::messages::fences::ReadLeaderClock;
 use protocol::messages::held::Held;
 use protocol::messages::housekeeping::{
     self, EmptyTrash, GetRetention, ListTrash, ListTrashFiles, LocateInTrash, MeasureTrashFromAbove,
@@ -256,6 +259,8 @@ pub fn all() -> Result<Vec<Flood>> {
         };
         AwaitBucketLease => it.call(AwaitBucketLease { file: any_file(it), past: Version(0), bucket: client::Bucket::of(b"key") }).await;
         ClaimBatch => it.call(new_claim(it)).await;
+        ReadLeaderClock => it.call(ReadLeaderClock(Default::default())).await;
+        FindBatchFile => it.call(FindBatchFile(Default::default(), protocol::Fingerprint::of(&[]))).await;
         GetUptime => it.call(GetUptime(Default::default())).await;
         IsNewToGroup => {
             it.call(IsNewToGroup { added: Added, group: "group".parse().ok()?, topic: it.new_path(), partition: any_file(it) }).await
