@@ -10,6 +10,7 @@ BREAKS = {
     "H610": [72], "H787": [67], "H820": [189],
     "H970": [12, 186], "L803": [187],
     "W440": [135, 138], "W1378": [213], "W920": [135],
+    "W1352": [234], "W1353": [129],
     "X10": [89], "X11": [89], "X1031": [156],
 }
 # The known issues that have no bug's file. Each counts until it is taken out of here.
@@ -21,7 +22,6 @@ UNFILED = {
     "an unacknowledged frame that rots after a power cut": [12, 67, 104],
     "clients that flood the coordinators of a slow leader": [12, 15],
     "a storm of connections when a rack dies": [12, 127],
-    "a reader that waits at a failover during a restore": [138],
     "a Kafka retry behind a gateway that was both cut off and paused": [238],
     "a forged Raft message": [90],
     "a wide file's cursor after a restore": [79],
