@@ -59,5 +59,16 @@ Only the chosen options were built. The others fail by reasoning.
 
 A follower of 0.4.0 reports at most one core, so it takes over only from a leader with under two thirds of one.
 
-On real processes, an unoptimised build with 100 light writers on two cores had a new leader 3.3 s after the old one was cut to 23% of its time. That is one run.
+These are single runs of an unoptimised build, with five coordinators on two cores. All but the first had no load.
+
+| The fault | A new leader after |
+|---|---|
+| The leader runs for 23% of the time, under 100 light writers | 3.3 s |
+| It runs for 50% of the time, twice | 3.3 and 2.3 s |
+| It runs for 25% of the time | 2.3 s |
+| The same, beside two followers of 0.4.0 | 2.7 s |
+| It shares a core with eight busy loops | 2.2 s |
+| All run for 50% of the time, for 25 s | No election |
+| All share their cores with 16 busy loops, for 30 s | No election |
+
 The comparison with 0.4.0 under 10,000 clients has not been made: its one attempt ran out of time while building.
