@@ -44,3 +44,4 @@ A wrong guess: a ledger was at first saved only when its open accounts changed, 
 - A consumer over HTTP, and a Python scan from a cursor, take one file.
 - Below level 4, a saved cursor reads a file again if that is undeleted after it was finished, or comes back after 256 others have left.
 - One tenant's moves can still push another's out of the cluster's table, which stops its cursors.
+- The costs above are counted from the code. Nobody has timed a read or a pool of thousands of small files against 0.4.0, or run the ledger's four mutants.

@@ -530,7 +530,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H1200](H1200-a-writer-that-asked-for-ever.md) | Fixed | A writer that had given up asked the leader for ever |
 | [H1381](H1381-a-gateways-follower-stalled.md) | Fixed | A gateway's follower of a growing directory stalled, and starved appends |
 | [H1383](H1383-one-batch-stopped-a-pool.md) | Fixed | One slow batch stopped a directory's whole pool |
-| [H1384](H1384-a-finished-files-removal-stopped-readers.md) | Fixed | Removing or archiving a finished file stopped a directory's readers |
+| [H1384](H1384-a-finished-files-removal-stopped-readers.md) | **Partly open** | Removing or archiving a finished file stopped a directory's readers |
 | [BH3](BH3-each-election-restarted-a-leases-wait.md) | Fixed | Each election restarted the wait for a lease to run out |
 | [BH10](BH10-idle-partitions-held-up-commits.md) | Fixed | Idle partitions held up their token's commits and look-ups |
 | [BH17](BH17-repair-paid-an-old-debt.md) | Fixed | Repair stood still after its limit had been lowered and raised |
