@@ -141,6 +141,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 
 ## Repair and retention
 
+- [Catching up after a wait](catching-up-after-a-wait.md): retention runs late for as long as readers waited, and never stops.
 - [Trims that change no answer](trims-that-change-no-answer.md): what a trim keeps for resends, for Kafka's log and for times.
 - [Erasure coding](erasure-coding.md): Reed–Solomon 6+3 within a chunk, and why no piece is stored unchecked.
 - [Repair's budgets](repair-budgets.md): take the slack, and give it back when appends slow down.

@@ -3332,3 +3332,12 @@ The simulator's scan by windows accepted `Lost` for a lost history only from a r
 
 `test_a_job_over_a_directorys_snapshot_ignores_a_nearer_one_of_that_name` took two such snapshots, which [is now refused](bugs/W1293-a-snapshot-shadowed-another.md). It asserts the refusal, and then the same records as before.
 The catalog's tests have the pairs that an earlier release took.
+## The five minutes after a late seal
+
+Two tests in `catalog/expiry.rs` demanded that the log refuse retention for at least five minutes after a late seal, which was [a bug](bugs/H1323-a-short-wait-suspended-retention.md). They now run at level 3, with the same steps and figures, since old logs must replay as they did.
+The stories in `retention_holds.rs` check the leader's hold, and those in `retention.rs` and `hidden_losses/retention.rs` are unchanged. This has had no independent check.
+
+## A verdict that a snapshot supplies
+
+`a_snapshot_supplies_evidence_and_keeps_verdicts_until_it_is_removed` demanded that a file's resends be dead though only a snapshot had their first copies, which was [a bug](bugs/W1322-one-verdict-for-every-view.md). It now demands that they be doubtful to the file, and still that they be dead to the snapshot.
+`test_a_stream_gives_a_resent_record_once_though_its_first_copy_is_trimmed` likewise demanded that a new stream lack an acknowledged record above the file's start. It now demands that record, and still that the older stream not get it again. This has had no independent check.

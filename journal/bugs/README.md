@@ -348,6 +348,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W1287](W1287-a-stale-tail-after-a-restore.md) | **Open** | After a restore, a dead primary's unacknowledged tail takes offsets that were acknowledged |
 | [W1389](W1389-a-streams-path-was-the-directorys.md) | Fixed | A stream's `path` was the directory's for files that had been rotated out |
 | [W1390](W1390-a-streams-since-ignored-later-files.md) | Fixed | A stream's `since` didn't apply to files that it found later |
+| [W1322](W1322-one-verdict-for-every-view.md) | Partly open | One verdict hid records from a file that lacked their first copies |
 
 | Hangs and crashes | State | What happened |
 |---|---|---|
@@ -546,6 +547,8 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H1386](H1386-a-cursor-outgrew-the-url.md) | Fixed | The gateway refused its own cursor of a large directory |
 | [H1387](H1387-python-refused-directories.md) | Fixed | Python and HTTP refused directories where the manual offered them |
 | [H1391](H1391-a-stream-died-when-nothing-matched.md) | Fixed | A stream of a pattern died at a rotation |
+| [H1323](H1323-a-short-wait-suspended-retention.md) | Partly open | A restart of 8 s suspended retention until the disks were full |
+| [H1324](H1324-retention-passed-a-writers-bound.md) | Partly open | A writer failed when retention had passed its bound |
 
 | Security | State | What happened |
 |---|---|---|

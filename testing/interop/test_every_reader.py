@@ -201,6 +201,6 @@ def test_a_stream_gives_a_resent_record_once_though_its_first_copy_is_trimmed(do
     between_copies = replace(Offset.parse(end), places=dict.fromkeys(Offset.parse(end).places, 2))
     trim_first_copy()
     assert batch_after(between_copies.to_json())[1] == []
-    assert batch_after(stream.initialOffset())[1] == []
-    # The second copy is still there, so it was the verdict that kept it from both batches.
+    # A new stream can't have had the first copy, so it is owed the second.
+    assert batch_after(stream.initialOffset())[1] == [b"resent"]
     assert [record.data for record in tallyfs.connect(doomed.addrs).read(path, allow_repeats=True)] == [b"resent"]

@@ -98,8 +98,9 @@ pub use disk_seals::{Reopen, SealEnd};
 pub use failover_stats::STORM_WINDOW;
 pub use grants::MAX_LEASES_PER_SERVER;
 pub use housekeeping::{
-    AdoptReceipt, CodingGoal, Form, HolderChange, Holdings, Housekeeping, Kept, LEASE_COPIES_MAX, LeaseCopy,
-    PieceChange, PlannedTrim, ReplicaState, Reseal, TrimCause, TrimHold, TrimStep,
+    AdoptReceipt, CatchUp, CodingGoal, FailedTail, Form, HolderChange, Holdings, Housekeeping, Kept,
+    LEASE_COPIES_MAX, LeaseCopy, Leniency, PROMPT_SEAL_TIME_MAX, PieceChange, PlannedTrim, ReplicaState,
+    Reseal, TrimCause, TrimHold, TrimStep,
 };
 pub use kafka_claims::{GroupClaim, PlaceGroup};
 pub use kafka_writers::Fold;

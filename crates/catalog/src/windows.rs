@@ -18,7 +18,7 @@ use super::snapshot::WINDOW;
 use super::{Catalog, Change, Grant, Row, Stage};
 
 /// A floor lies this long before the end of a failed lease. A writer sends only with a commit mark that is newer than that.
-const FLOOR_AGE: Duration = Duration::from_secs(10);
+pub(crate) const FLOOR_AGE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Window {

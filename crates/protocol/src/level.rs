@@ -318,6 +318,14 @@ pub enum Feature {
     #[error("checking consumers' places")]
     CheckedPlaces,
 
+    /// A Kafka partition's last record may be a dead frame whose earlier copy has been trimmed (V7).
+    #[error("ending a partition after a record that lost its first copy")]
+    PartedEnds,
+
+    /// After a late seal the leader decides what retention keeps, and the log refuses none of its trims (W8).
+    #[error("letting retention go on after a late seal")]
+    CatchUps,
+
     /// The leader judges each resent frame once, and the catalog keeps the verdict for every reader.
     #[error("judging duplicates once")]
     Verdicts,
@@ -468,6 +476,7 @@ impl Feature {
             | Self::RetentionAfterFinalSeals => Level(2),
             Self::TopicsWithRetention | Self::UndeletedCompaction => Level(4),
             Self::ChunkBounds | Self::CheckedPlaces => Level(4),
+            Self::PartedEnds | Self::CatchUps => Level(4),
             Self::Verdicts
             | Self::Objects
             | Self::Renames

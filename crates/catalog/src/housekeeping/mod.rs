@@ -4,6 +4,7 @@ mod coding_rules;
 mod decommission;
 mod drop_preview;
 mod expiry;
+mod failed_tails;
 mod holders;
 mod holdings;
 mod kept;
@@ -29,11 +30,13 @@ use protocol::{Addr, DiskId, FileId, FilePath, Handle, LeaseId, LogIndex, Nonce,
 use serde::{Deserialize, Serialize};
 
 pub use coding_rules::{CodingGoal, Form};
+pub use expiry::{CatchUp, PROMPT_SEAL_TIME_MAX};
+pub use failed_tails::FailedTail;
 pub use holders::{AdoptReceipt, HolderChange, ReplicaState};
 pub use holdings::Holdings;
 pub use kept::Kept;
 pub use lease_copies::{LEASE_COPIES_MAX, LeaseCopy};
-pub use orderly_trims::{PlannedTrim, TrimCause, TrimStep};
+pub use orderly_trims::{Leniency, PlannedTrim, TrimCause, TrimStep};
 pub use piece_holders::PieceChange;
 pub use provisional_seals::Reseal;
 pub(super) use retention::DroppedChunks;

@@ -3,19 +3,29 @@
 use std::ops::Range;
 
 use protocol::level::Feature;
-use protocol::messages::housekeeping::{Keep, TrimTo};
+use protocol::messages::housekeeping::{Keep, Retention, TrimTo};
 use protocol::messages::numbers::ChunkOrdinal;
 use protocol::{ChunkIndex, FileId, Offset, RecordNumber, Refusal};
 use serde::{Deserialize, Serialize};
 
+use super::expiry::CatchUp;
 use super::retention::DroppedChunks;
 use super::trim_limit::Trimmer;
 use crate::{Answer, Catalog, Row, TrimHold, TrimmedStamps, Uptime};
 
-/// Keeping a dead frame's copy keeps the dead frames in between, and so their copies too. A wide file whose leases keep failing
-/// has no end of those, so a trim goes back only this many times for dead frames that are due to go anyway. That is enough for
-/// any number of leases that have failed together.
+/// Keeping a dead frame's copy keeps the dead frames in between, and so their copies too. A file whose leases keep failing has no
+/// end of those, so a trim goes back only this many times for dead frames that are due to go anyway. That is enough for any
+/// number of leases that have failed together. Only new readers get the frames that it then parts from their copies (V7).
 const STEPS_BACK_MAX: usize = 2;
+/// Nobody is waiting for retention, so while there is space it outlasts this many failovers in a row.
+const PATIENT_STEPS_BACK_MAX: usize = 64;
+
+/// What the leader has retention keep, besides what its rule says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Leniency {
+    pub catch_up: Option<CatchUp>,
+    pub has_space: bool,
+}
 
 /// Who wants chunks dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,7 +79,8 @@ impl Catalog {
             Keep::InOrderFrom(..) => (self.below_earlier_copies(file, reached), Some(Trimmer::Request)),
             Keep::OnlyFrom(..) => return reached,
         };
-        self.clean_cut(file, limit.min(reached), trimmer, now).max(self.end_of_given_up(file, reached))
+        self.clean_cut(file, limit.min(reached), trimmer, STEPS_BACK_MAX, now)
+            .max(self.end_of_given_up(file, reached))
     }
 
     /// The verdicts for whose sake a caller's trim of a wide file would keep more than it may need to.
@@ -96,7 +107,7 @@ impl Catalog {
             if *is_forced {
                 return (reached, None);
             }
-            let (cut, hold) = self.judged_cut(file, reached.min(kept), None, now);
+            let (cut, hold) = self.judged_cut(file, reached.min(kept), None, STEPS_BACK_MAX, now);
             (cut.max(self.end_of_given_up(file, reached)), hold)
         })
     }
@@ -108,13 +119,43 @@ impl Catalog {
     }
 
     /// The next step of a file's retention.
-    pub fn next_step_of_rule(&self, file: FileId, chunks_max: u32, now: Uptime) -> TrimStep {
+    pub fn next_step_of_rule(
+        &self,
+        file: FileId,
+        chunks_max: u32,
+        leniency: Leniency,
+        now: Uptime,
+    ) -> TrimStep {
         let Some((_, rule)) = self.retention_of(file).filter(|_| self.live_file(file).is_ok()) else {
             return TrimStep::Done;
         };
-        let due =
-            |count| self.trim_limit(file, Keep::Within(rule), Trimmer::Rule, now, count).unwrap_or_default();
-        let judged = |cut| self.judged_cut(file, cut, Some(Trimmer::Rule), now);
+        let end =
+            leniency.catch_up.map_or(ChunkIndex(u32::MAX), |it| self.first_kept_for(it, file, rule, now));
+        let step = |steps_back| self.step_of_rule(file, rule, end, chunks_max, steps_back, now);
+        if !leniency.has_space {
+            return step(STEPS_BACK_MAX);
+        }
+        match step(PATIENT_STEPS_BACK_MAX) {
+            TrimStep::Done if matches!(step(STEPS_BACK_MAX), TrimStep::Cut(_)) => {
+                TrimStep::Wait(TrimHold::Failovers)
+            }
+            other => other,
+        }
+    }
+
+    fn step_of_rule(
+        &self,
+        file: FileId,
+        rule: Retention,
+        end: ChunkIndex,
+        chunks_max: u32,
+        steps_back: usize,
+        now: Uptime,
+    ) -> TrimStep {
+        let due = |count| {
+            self.trim_limit(file, Keep::Within(rule), Trimmer::Rule, now, count).unwrap_or_default().min(end)
+        };
+        let judged = |cut| self.judged_cut(file, cut, Some(Trimmer::Rule), steps_back, now);
         let orderly = |due| {
             let (kept, hold) = judged(due);
             let (cut, nearer_hold) = judged(self.below_kept_numbers(file, kept, now));
@@ -206,7 +247,14 @@ impl Catalog {
 
     /// The highest place at or below `cut` that parts no dead frame from its copy, if one is near. A `trimmer` also keeps a failed lease's
     /// chunks together.
-    fn clean_cut(&self, file: FileId, cut: ChunkIndex, trimmer: Option<Trimmer>, now: Uptime) -> ChunkIndex {
+    fn clean_cut(
+        &self,
+        file: FileId,
+        cut: ChunkIndex,
+        trimmer: Option<Trimmer>,
+        steps_back: usize,
+        now: Uptime,
+    ) -> ChunkIndex {
         let at_row = |mut cut| {
             while let Some(row) = self.last_row_below(file, cut, |_| true) {
                 if trimmer.is_none_or(|trimmer| !self.splits_failed_lease(file, &row, trimmer, now)) {
@@ -219,7 +267,7 @@ impl Catalog {
         let highest = at_row(cut);
         let cuts =
             std::iter::successors(Some(highest), |cut| Some(at_row(self.below_earlier_copies(file, *cut))));
-        cuts.take(1 + STEPS_BACK_MAX).find(|cut| self.count_parted_runs(file, *cut) == 0).unwrap_or(highest)
+        cuts.take(1 + steps_back).find(|cut| self.count_parted_runs(file, *cut) == 0).unwrap_or(highest)
     }
 
     /// The same, whatever the verdicts that are still awaited turn out to be. It also gives the last of those that lowered it.
@@ -228,11 +276,12 @@ impl Catalog {
         file: FileId,
         cut: ChunkIndex,
         trimmer: Option<Trimmer>,
+        steps_back: usize,
         now: Uptime,
     ) -> (ChunkIndex, Option<TrimHold>) {
-        let (mut cut, mut last_hold) = (self.clean_cut(file, cut, trimmer, now), None);
+        let (mut cut, mut last_hold) = (self.clean_cut(file, cut, trimmer, steps_back, now), None);
         while let Some((lower, hold)) = self.awaited_verdicts(file, cut, now) {
-            cut = self.clean_cut(file, lower, trimmer, now);
+            cut = self.clean_cut(file, lower, trimmer, steps_back, now);
             last_hold = Some(hold);
         }
         (cut, last_hold)
@@ -284,6 +333,7 @@ impl Catalog {
         &PlannedTrim { file, cause, from, until, parted_runs, .. }: &PlannedTrim,
     ) -> bool {
         let (keep, trimmer) = match (cause, self.retention_of(file)) {
+            (TrimCause::Retention, _) if self.is_retention_paused(file) => return false,
             (TrimCause::Retention, Some((_, rule))) => (Keep::Within(rule), Trimmer::Rule),
             (TrimCause::Retention, None) => return false,
             (TrimCause::Request | TrimCause::Force, _) => {

@@ -8,7 +8,7 @@ use protocol::{ChunkIndex, FileId, LeaseId, Offset};
 
 use crate::{Catalog, Row, Uptime};
 
-/// The verdicts that a trim is waiting for.
+/// What a trim is waiting for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TrimHold {
     /// The trim would pass the floor of this lease's window.
@@ -16,6 +16,8 @@ pub enum TrimHold {
     /// A lease from before windows has failed, and its records may have been resent to these offsets. Nobody judges such
     /// chunks until asked to.
     OldResends(Range<Offset>),
+    /// One lease after another has failed, so any cut among them would part a dead frame from its earlier copy.
+    Failovers,
 }
 
 /// Where a run's earlier copies begin. The two orders differ only where a seal was reopened.

@@ -33,7 +33,7 @@ impl Catalog {
     ) -> Option<ChunkIndex> {
         let barrier = match trimmer {
             Trimmer::Rule | Trimmer::Request if self.is_compacted(file) => return None,
-            Trimmer::Rule => self.retention_barrier(file, now)?,
+            Trimmer::Rule => self.retention_barrier(file),
             Trimmer::Request if self.has(Feature::GuardedTrims) => NO_LIMIT,
             Trimmer::Request | Trimmer::Unguarded => return Some(NO_LIMIT),
         };
@@ -107,8 +107,8 @@ impl Catalog {
 
     /// Whether [`Self::trim_limit`] would refuse to cut after this chunk.
     pub(super) fn splits_failed_lease(&self, file: FileId, row: &Row, trimmer: Trimmer, now: Uptime) -> bool {
-        let barrier = self.retention_barrier(file, now).filter(|_| trimmer == Trimmer::Rule);
-        let last = self.last_row_below(file, barrier.unwrap_or(NO_LIMIT), |other| other.lease <= row.lease);
+        let barrier = if trimmer == Trimmer::Rule { self.retention_barrier(file) } else { NO_LIMIT };
+        let last = self.last_row_below(file, barrier, |other| other.lease <= row.lease);
         last.is_some_and(|last| !self.may_cut_after(file, row, &last, trimmer, now))
     }
 

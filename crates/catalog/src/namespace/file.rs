@@ -44,7 +44,7 @@ pub struct File {
     pub amendments: Since<1, Vec<Amendment>>,
     /// The first copies of the numbered batches that were cut off and retried, in case they are put back (S23).
     pub retried_batches: Since<1, Vec<RetriedBatch>>,
-    /// Retention drops nothing before this, so that readers can catch up after a late seal (W8).
+    /// Its readers have until this to catch up after a late seal. Below level 4, the log refuses its rule's trims meanwhile (W8).
     pub retention_resumes: Since<1, Uptime>,
     /// The longest time for which any of its writers has said that it retries a record.
     pub retry_time: Since<1, Duration>,

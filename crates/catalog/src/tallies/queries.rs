@@ -117,7 +117,7 @@ impl Catalog {
         for row in self.rows_below(file, until).filter(|row| row.digest().records > 0) {
             let mut live = end_of_records(&row);
             for run in self.verdict_runs_of(file, row.index).rev() {
-                if run.by_number.is_dead() && run.ordinal + run.records == live.ordinal {
+                if self.view(file).skips(run) && run.ordinal + run.records == live.ordinal {
                     live.ordinal = run.ordinal;
                 }
             }

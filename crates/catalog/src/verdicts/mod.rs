@@ -2,6 +2,7 @@
 
 mod queries;
 mod stored;
+mod views;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -3,7 +3,7 @@
 use protocol::level::Feature;
 use protocol::messages::numbers::{ChunkOrdinal, FileNumbers, RunPage};
 use protocol::messages::verdicts::AwaitVerdict;
-use protocol::verdict::{DeadTotals, Outcome, Verdict, VerdictRun};
+use protocol::verdict::{DeadTotals, Verdict, VerdictRun};
 use protocol::{ChunkIndex, FileId, LeaseId, Offset, RecordNumber};
 
 use crate::{Catalog, File, Row};
@@ -36,19 +36,9 @@ impl Catalog {
                 break;
             }
         }
-        reply.runs.iter_mut().for_each(|run| self.fit_to_pin(file, run));
+        let view = self.view(file);
+        reply.runs = reply.runs.iter().flat_map(|run| view.fit(run)).collect();
         Some(reply)
-    }
-
-    /// A pin never gained the records that a reopened seal put back (T13). They got later numbers than all of its own, so the
-    /// outcome by numbers is the one that leaves them out.
-    fn fit_to_pin(&self, file: FileId, run: &mut VerdictRun) {
-        let (Some(pin), Outcome::Dead { copy }) = (self.pins.get(file), run.by_offset) else { return };
-        if pin.file.start <= copy
-            && !pin.extent.covers(self.chunk_size().index_of(copy), self.chunk_size().position_of(copy))
-        {
-            run.by_offset = run.by_number;
-        }
     }
 
     /// Whether all of a recorded chunk has been judged.
@@ -118,7 +108,11 @@ impl Catalog {
             let has_last =
                 |run: &&VerdictRun| (run.ordinal..run.ordinal + run.records).contains(&last.ordinal);
             let run = self.verdict_runs_of(file, last.chunk).find(has_last);
-            let Some(run) = run.filter(|run| run.by_number.is_dead()) else { break };
+            let is_skipped = |run: &&VerdictRun| match self.has(Feature::PartedEnds) {
+                true => self.view(file).skips(run),
+                false => run.by_number.is_dead(),
+            };
+            let Some(run) = run.filter(is_skipped) else { break };
             // On a wide file, another lease's records may have been numbered among the run's.
             let start = end.0.checked_sub(u64::from(last.ordinal - run.ordinal) + 1);
             let is_unbroken =
@@ -131,6 +125,7 @@ impl Catalog {
 
     /// How much of a chunk's judged prefix is dead.
     pub fn dead_totals(&self, file: FileId, index: ChunkIndex) -> DeadTotals {
-        self.verdict_runs_of(file, index).collect()
+        let view = self.view(file);
+        Vec::from_iter(self.verdict_runs_of(file, index).flat_map(|run| view.fit(run))).iter().collect()
     }
 }

@@ -82,7 +82,8 @@ impl Appender {
         }
         while !sought.is_empty() {
             let frames = sought.iter().take(FindRecords::FRAMES_MAX).map(|(_, frame)| *frame).collect();
-            let request = FindRecords { added: Added, lease: lease.id, writer, frames };
+            let request =
+                FindRecords { added: Added, lease: lease.id, writer, frames, last_in_doubt: None.into() };
             let findings = self.sender.client.call(&request).await?;
             for ((nth, _), finding) in sought.drain(..findings.len().min(sought.len())).zip(findings) {
                 if let Finding::Found { offset, .. } = finding {

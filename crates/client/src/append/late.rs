@@ -18,6 +18,8 @@ pub struct Question {
     pub frames: Vec<SoughtFrame>,
     /// Its claim, if it has stored none of that, and may be the only sender (S23).
     pub unsent_claim: Option<(BatchId, FirstRecord)>,
+    /// The last of its earlier leases that may have stored any, unless other processes send them too.
+    pub last_in_doubt: Option<Version>,
 }
 
 /// Asks until the writer can send again, has given up, or has left the lease.
@@ -51,7 +53,7 @@ async fn find(
     sender: &FileSender,
     lease: LeaseId,
     start: Offset,
-    Question { writer, frames, unsent_claim }: Question,
+    Question { writer, frames, unsent_claim, last_in_doubt }: Question,
 ) -> Result<Vec<Finding>, Error> {
     let (client, timeout) = (&sender.client, sender.client.config().connect_timeout);
     if frames.is_empty() {
@@ -64,7 +66,8 @@ async fn find(
             return Ok(vec![Finding::Absent { bound: start }]);
         }
     }
-    client.call_as(Purpose::Background, &FindRecords { added: Added, lease, writer, frames }, timeout).await
+    let request = FindRecords { added: Added, lease, writer, frames, last_in_doubt: last_in_doubt.into() };
+    client.call_as(Purpose::Background, &request, timeout).await
 }
 
 fn handle_findings(entry: &mut WriterEntry, findings: Vec<Finding>) {

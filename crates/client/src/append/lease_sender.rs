@@ -339,7 +339,7 @@ impl LeaseSender {
                 if entry.writer.is_pinned() {
                     entry.fail(&lease_ended());
                 }
-                entry.writer.leave_lease();
+                entry.writer.leave_lease(self.route.version());
                 leavers.push((id, entry));
             }
         }

@@ -141,7 +141,8 @@ impl Route {
     /// The lease to send under, and the commit mark to send with. `None` if there is no lease, during back-off, and
     /// once the lease has ended.
     pub fn poll_lease(&self, now: Instant, config: &Config) -> Option<(&Lease, KnownCommitMark)> {
-        let max_age = config.commit_mark_max_age * if self.is_quiet { QUIET_MARK_AGE_FACTOR } else { 1 };
+        let lasts = self.is_quiet && self.offer.as_ref().is_some_and(|offer| *offer.outlasts_resends);
+        let max_age = config.commit_mark_max_age * if lasts { QUIET_MARK_AGE_FACTOR } else { 1 };
         // A record that is sent to a silent primary can only end up in doubt.
         let is_silent = self.asked_at.is_some_and(|asked| now - asked > 2 * config.ping_interval);
         let is_fresh = !is_silent && self.mark_received_at.is_some_and(|heard| now - heard <= max_age);

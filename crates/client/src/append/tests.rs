@@ -208,7 +208,7 @@ fn offer(version: u32, first: u32) -> LeaseOffer {
         unrecorded: ChunkIndex(first),
         limit: ChunkIndex(first + 100),
     };
-    LeaseOffer { lease, past_was_fenced: false, weight: 1, is_exclusive: true }
+    LeaseOffer { lease, past_was_fenced: false, weight: 1, is_exclusive: true, outlasts_resends: true.into() }
 }
 
 #[test]

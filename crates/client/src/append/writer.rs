@@ -10,7 +10,7 @@ use protocol::messages::batches::{BatchId, FirstRecord};
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
 use protocol::messages::fences::{AppendFence, SenderId, Ticket};
 use protocol::messages::verdicts::{FindRecords, SoughtFrame};
-use protocol::{ChunkSize, Offset, Sequence, WriterId};
+use protocol::{ChunkSize, Offset, Sequence, Version, WriterId};
 
 use super::Receipt;
 use runtime::Instant;
@@ -58,6 +58,8 @@ pub struct Writer<T> {
     lateness: Lateness,
     /// The primary of its present lease may have stored some of its outstanding records.
     has_doubt_here: bool,
+    /// The last lease that it left with such a doubt.
+    last_in_doubt: Option<Version>,
     wire_bytes: usize,
     parallel_senders: ParallelSenders,
 }
@@ -246,6 +248,7 @@ impl<T> Writer<T> {
             has_given_up: false,
             lateness: Lateness::InTime,
             has_doubt_here: false,
+            last_in_doubt: None,
             wire_bytes: 0,
             parallel_senders: ParallelSenders::default(),
         }
@@ -417,8 +420,11 @@ impl<T> Writer<T> {
     }
 
     /// Sets it to resend what is outstanding under another lease, which may have a window for that.
-    pub fn leave_lease(&mut self) {
+    pub fn leave_lease(&mut self, lease: Version) {
         self.resend_outstanding();
+        if self.has_doubt_here {
+            self.last_in_doubt = Some(lease);
+        }
         self.lateness = Lateness::InTime;
         self.has_doubt_here = false;
     }
@@ -453,6 +459,7 @@ impl<T> Writer<T> {
         let is_unsent = |_: &SharedClaim| !self.records.iter().any(|record| record.may_be_stored);
         (self.lateness == Lateness::Asking).then(|| Question {
             writer: self.id,
+            last_in_doubt: self.last_in_doubt.filter(|_| self.claim.is_none()),
             frames: self.records.iter().map_while(sought).take(FindRecords::FRAMES_MAX).collect(),
             unsent_claim: self.claim.filter(is_unsent).and_then(|it| Some((it.first_claim_of?, it.first))),
         })

@@ -74,6 +74,8 @@ pub struct JudgedReader<S> {
     pub passed_at_first: Option<OffsetSet>,
     /// The highest such mark, or place where it has left a lease itself, that a seal has been found to end below.
     cut_mark: Option<Offset>,
+    /// Where the file started, once that has mattered.
+    file_start: Option<Offset>,
 }
 
 impl<S: FrameSource> JudgedReader<S> {
@@ -99,6 +101,7 @@ impl<S: FrameSource> JudgedReader<S> {
             earlier_marks: Vec::new(),
             passed_at_first: None,
             cut_mark: None,
+            file_start: None,
         }
     }
 
@@ -164,6 +167,11 @@ impl<S: FrameSource> JudgedReader<S> {
         let delivered_from = self.lowest_delivered.unwrap_or(Offset(u64::MAX));
         let outcome = self.verdicts.of_first(&self.unjudged, self.lease, delivered_from).await?;
         self.find_cut_mark().await?;
+        if self.file_start.is_none()
+            && matches!(outcome, Outcome::Dead { copy } if self.may_be_parted_from(copy))
+        {
+            self.file_start = Some(self.source.locate(Default::default(), 1).await?.start);
+        }
         match outcome {
             Outcome::Live if let Some(mark) = self.cut_after_bound() => {
                 self.judge_doubtful(mark, false).await
@@ -263,8 +271,15 @@ impl<S: FrameSource> JudgedReader<S> {
         let is_before_start = self.lowest_delivered.is_none_or(|lowest| copy < lowest);
         match self.source.allows_repeats {
             true => is_before_start || !self.source.given_up.is_empty(),
-            false => self.is_seek && copy < self.began(),
+            false => (self.is_seek && copy < self.began()) || self.may_be_parted_from(copy),
         }
+    }
+
+    /// Whether a trim may have taken a copy before any of these readers could have had it (V7).
+    fn may_be_parted_from(&self, copy: Offset) -> bool {
+        self.file_start.is_none_or(|start| copy < start)
+            && self.delivered_from().is_none_or(|from| copy < from)
+            && (self.order == Order::Numbers || copy < self.began())
     }
 
     /// Whether a copy was put back below the readers' start, so that whoever read up to there may have come too soon for it (S11).

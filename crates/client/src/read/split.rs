@@ -71,6 +71,9 @@ pub struct Split {
     /// A frame is known to start at `from`, so the rest of its chunk needn't be read.
     #[serde(default)]
     starts_with_frame: bool,
+    /// It is for an S3 object, whose size the leader's verdicts have fixed.
+    #[serde(skip)]
+    is_object: bool,
     /// It is part of a window of time, so an earlier window may have delivered all that is before `origin`.
     #[serde(default)]
     follows_window: bool,
@@ -90,7 +93,12 @@ impl Split {
 
     /// A split of one chunk's frames, in a job that reads the file from `origin`.
     pub(super) fn of_frames(opened: Opened, offsets: Range<Offset>, origin: Offset) -> Self {
-        Self { starts_with_frame: true, origin, ..Splitter::new(opened, 0).bare_split(offsets) }
+        Self {
+            starts_with_frame: true,
+            is_object: true,
+            origin,
+            ..Splitter::new(opened, 0).bare_split(offsets)
+        }
     }
 
     /// What this split has of each of a window's ranges.
@@ -350,6 +358,8 @@ impl Client {
         let delivered_from = if split.follows_window { Offset(0) } else { split.origin };
         // A split that goes on past a reopened seal can't know whether an earlier one had its records.
         let scanned_from = if options.allow_repeats { split.from } else { split.origin };
+        // An object has no dead frame, even once its earlier copy has gone, since its bytes never change.
+        let scanned_from = if split.is_object { Offset(0) } else { scanned_from };
         let origin = Some(Origin { scanned_from, delivered_from });
         let cursor = Cursor { origin, amended: split.amended, ..source.cursor_at(from) };
         let to = Some(Position { leases: split.marks.clone(), ..Position::before(split.to) });
@@ -408,6 +418,7 @@ impl Splitter {
             path: String::new(),
             numbered: None,
             starts_with_frame: false,
+            is_object: false,
             follows_window: false,
             reports_trim: false,
             reports_loss: None,

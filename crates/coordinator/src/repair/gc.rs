@@ -95,6 +95,8 @@ pub fn count_needed_orphans(leader: &Leader, disk: DiskNumber, orphans: &[Item])
 
 /// Has a disk discard those of these parts that can safely go. Returns whether that was all of them.
 pub async fn discard_parts(leader: &Arc<Leader>, disk: DiskNumber, unwanted: &[Item]) -> bool {
+    let is_withheld = |item: &&Item| leader.read(|it| leader.failed_tails.is_withheld(it, disk, item.handle));
+    let unwanted = Vec::from_iter(unwanted.iter().filter(|item| !is_withheld(item)).copied());
     if unwanted.is_empty() {
         return true;
     }

@@ -1,18 +1,17 @@
 //! Acts on what expires: chunks past their retention, entries of the trash, and servers' maintenance windows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::messages::housekeeping::Mode;
 use protocol::{ChunkIndex, FileId, Refusal};
-use runtime::Instant;
 
-use crate::catalog::{Catalog, Housekeeping, TrimCause, TrimHold, TrimStep, Uptime};
+use crate::catalog::{Catalog, Housekeeping, Leniency, TrimHold, TrimStep, Uptime};
 use crate::repair::{SCAN_PAUSE_FACTOR, chunkserver_calls, propose};
 use crate::service::Leader;
 use crate::service::changes::in_doubt_if;
+use crate::service::retention_holds::{Look, RetentionHolds, has_spare_room};
 
 const TICKS_PER_CYCLE: u32 = 4;
 /// Limits the log entries spent on one batch in a cycle, so that one huge file doesn't keep all the others waiting.
@@ -20,71 +19,11 @@ const ENTRIES_PER_CYCLE: usize = 32;
 /// Freeing a name takes far longer than dropping a chunk, so a purge has this many times as many entries, each smaller.
 const PURGE_SPLIT: u32 = 8;
 
-/// Readers get as long to catch up as retention waited for a chunk's servers, but no longer than this.
-const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(5 * 60);
-
-/// The files whose retention waits for servers that are down, since their readers are waiting too (W8).
-struct HeldFiles(BTreeMap<FileId, Hold>);
-
-struct Hold {
-    since: Instant,
-    /// How long earlier leaders had waited.
-    inherited: Duration,
-    until: Instant,
-}
-
-impl HeldFiles {
-    /// The log doesn't say which files the last leader held, but it shows what that leader left undropped, and for how long.
-    /// Their readers' time to catch up begins again.
-    async fn inherit(leader: &Leader) -> Self {
-        let (catalog, now) = (leader.read(Catalog::clone), runtime::now());
-        let chunks_max = leader.config.repair.chunks_per_entry;
-        let inheriting = async move {
-            let hold = |file| {
-                let step = catalog.as_if_folded().next_step_of_rule(file, chunks_max, catalog.uptime());
-                matches!(step, TrimStep::Cut(_)).then_some(())?;
-                let waited = catalog.time_past_retention(file, catalog.uptime())?.min(CATCH_UP_TIME_MAX);
-                Some((file, Hold { since: now, inherited: waited, until: now + waited }))
-            };
-            Self(catalog.files_past_retention(catalog.uptime()).into_iter().filter_map(hold).collect())
-        };
-        runtime::on_disk_thread(inheriting).await
-    }
-
-    fn remove_from(&mut self, files: &mut Vec<FileId>, leader: &Leader) {
-        let now = runtime::now();
-        leader.read(|catalog| {
-            let registry = leader.registry.read();
-            let is_within_reach = |disk| {
-                registry.disk_report(disk).is_some() && (registry.is_up(disk) || registry.has_failed(disk))
-            };
-            let chunks_max = leader.config.repair.chunks_per_entry;
-            for &file in files.iter().filter(|file| catalog.live_file(**file).is_ok()) {
-                if catalog.would_expire_out_of_reach(file, leader.clock.uptime(), chunks_max, is_within_reach)
-                {
-                    let held = self.0.entry(file).or_insert(Hold {
-                        since: now,
-                        inherited: Duration::ZERO,
-                        until: now,
-                    });
-                    held.until = now + (now - held.since + held.inherited).min(CATCH_UP_TIME_MAX);
-                } else if self.0.get(&file).is_some_and(|held| held.until < now) {
-                    self.0.remove(&file);
-                }
-            }
-        });
-        files.retain(|file| !self.0.contains_key(file));
-    }
-
-    /// Forgets the files that have nothing left to drop.
-    fn keep_only(&mut self, past_retention: &[FileId]) {
-        self.0 = past_retention.iter().filter_map(|file| self.0.remove_entry(file)).collect();
-    }
-}
-
 pub async fn expiry_loop(leader: Arc<Leader>) {
     let cycle = leader.config.repair.tick_interval * TICKS_PER_CYCLE;
-    let mut held = HeldFiles::inherit(&leader).await;
+    let (catalog, chunks_max) = (leader.read(Catalog::clone), leader.config.repair.chunks_per_entry);
+    let mut held =
+        runtime::on_disk_thread(async move { RetentionHolds::inherit(&catalog, chunks_max) }).await;
     loop {
         let (catalog, now, began) = (leader.read(Catalog::clone), leader.clock.uptime(), runtime::now());
         let (past_retention, expired): (_, Vec<_>) = runtime::on_disk_thread(async move {
@@ -134,31 +73,60 @@ async fn end_maintenance(leader: &Arc<Leader>) {
 async fn trim(
     leader: &Arc<Leader>,
     past_retention: Vec<FileId>,
-    held: &mut HeldFiles,
+    held: &mut RetentionHolds,
 ) -> Result<(), Refusal> {
-    held.keep_only(&past_retention);
     let chunks_max = leader.config.repair.chunks_per_entry;
-    let now = leader.clock.uptime();
+    let (catalog, now) = (leader.read(Catalog::clone), leader.clock.uptime());
+    let has_space = has_spare_room(&catalog, &leader.registry.read());
+    let due = BTreeSet::from_iter(&past_retention);
+    held.keep_only(|file| due.contains(&file));
+    held.follow_seals(&catalog.files_awaiting_seals(), Look { catalog: &catalog, now, has_space });
+    leader.discard_failed_tails(Look { catalog: &catalog, now, has_space }).await;
+    drop(catalog);
     let mut all_holds = BTreeMap::new();
     for batch in past_retention.chunks(chunks_max as usize) {
         let mut files = batch.to_vec();
         for _ in 0..ENTRIES_PER_CYCLE {
             leader.fold_before_trim(&files).await;
-            held.remove_from(&mut files, leader);
-            let catalog = leader.read(Catalog::clone);
-            let planning = async move { (next_steps(&catalog, files, chunks_max, now), catalog) };
+            let (catalog, now) = (leader.read(Catalog::clone), leader.clock.uptime());
+            let lenient = leniencies(leader, &files, held, Look { catalog: &catalog, now, has_space });
+            let planning = async move { (next_steps(&catalog, lenient, chunks_max, now), catalog) };
             let (Steps { cuts, holds, unfinished }, catalog) = runtime::on_disk_thread(planning).await;
             all_holds.extend(holds);
             if cuts.is_empty() {
                 break;
             }
-            leader.cut_files(&catalog, cuts, TrimCause::Retention).await?;
+            if has_space {
+                leader.keep_failed_tails(&catalog, &cuts);
+            }
+            leader.cut_by_rules(&catalog, cuts).await?;
             files = unfinished;
         }
     }
+    let (catalog, now) = (leader.read(Catalog::clone), leader.clock.uptime());
+    leader.held_trims.replace(&all_holds, held.reasons(Look { catalog: &catalog, now, has_space }).collect());
+    drop(catalog);
     join_all(all_holds.iter().map(|(file, hold)| leader.judge_for_trim(*file, hold))).await;
-    leader.held_trims.replace(all_holds);
     Ok(())
+}
+
+/// The files that aren't waiting for their servers, each with what it is to keep beyond its rule.
+fn leniencies(
+    leader: &Leader,
+    files: &[FileId],
+    held: &mut RetentionHolds,
+    look: Look<'_>,
+) -> Vec<(FileId, Leniency)> {
+    let (registry, chunks_max) = (leader.registry.read(), leader.config.repair.chunks_per_entry);
+    let is_within_reach =
+        |disk| registry.disk_report(disk).is_some() && (registry.is_up(disk) || registry.has_failed(disk));
+    let leniency = |&file: &FileId| {
+        look.catalog.live_file(file).ok()?;
+        let is_out_of_reach =
+            look.catalog.would_expire_out_of_reach(file, look.now, chunks_max, is_within_reach);
+        Some((file, held.leniency(file, is_out_of_reach, look)?))
+    };
+    files.iter().filter_map(leniency).collect()
 }
 
 /// One entry's worth of retention.
@@ -170,10 +138,10 @@ struct Steps {
     unfinished: Vec<FileId>,
 }
 
-fn next_steps(catalog: &Catalog, files: Vec<FileId>, mut chunks_left: u32, now: Uptime) -> Steps {
+fn next_steps(catalog: &Catalog, files: Vec<(FileId, Leniency)>, mut chunks_left: u32, now: Uptime) -> Steps {
     let mut steps = Steps::default();
-    for file in files {
-        match (chunks_left > 0).then(|| catalog.next_step_of_rule(file, chunks_left, now)) {
+    for (file, leniency) in files {
+        match (chunks_left > 0).then(|| catalog.next_step_of_rule(file, chunks_left, leniency, now)) {
             Some(TrimStep::Cut(cut)) => {
                 chunks_left = chunks_left.saturating_sub(catalog.count_steps_to(file, cut));
                 steps.cuts.push((file, cut));

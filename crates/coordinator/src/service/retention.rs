@@ -86,13 +86,19 @@ pub async fn get_retention(
     leader: Arc<Leader>,
     request: GetRetention,
 ) -> Result<Option<RetentionInfo>, Refusal> {
-    leader.read(|catalog| Ok(retention_info(catalog, catalog.resolve(&request.path)?)))
+    leader.read(|catalog| {
+        let node = catalog.resolve(&request.path)?;
+        let with_holds =
+            |info| RetentionInfo { holds: Some(leader.held_trims.notices(catalog, node)).into(), ..info };
+        Ok(retention_info(catalog, node).map(with_holds))
+    })
 }
 
 pub(super) fn retention_info(catalog: &Catalog, node: FileId) -> Option<RetentionInfo> {
     let kept = catalog.kept_by(node);
     kept.rule().map(|(set_on, retention)| RetentionInfo {
         retention,
+        holds: None.into(),
         is_compacted: kept.is_compacted().into(),
         is_suspended: catalog.is_retention_suspended(set_on).into(),
         set_on: catalog.path_of(set_on).parse().unwrap_or_else(|_| FilePath::root()),

@@ -89,7 +89,8 @@ impl Leader {
             lease_move_count: catalog.lease_move_count(),
             balance: self.balancer.totals(),
             degraded,
-            notices: [notices, quota_notices, self.held_trims.notices(&catalog)].concat(),
+            notices: [notices, quota_notices, self.held_trims.notices(&catalog, crate::catalog::ROOT)]
+                .concat(),
             coordinators: members.len(),
             coordinators_up: members.iter().filter(|member| member.condition == Condition::Up).count(),
         })

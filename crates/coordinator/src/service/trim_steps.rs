@@ -12,8 +12,8 @@ use protocol::messages::places::FindLastStamp;
 use protocol::{ChunkIndex, FileId, Holder, Refusal};
 
 use super::Leader;
-use crate::catalog::{Catalog, Housekeeping, LastStamp, PlannedTrim, Row, TrimCause};
-use crate::repair::chunkserver_calls;
+use crate::catalog::{Answer, Catalog, Housekeeping, LastStamp, PlannedTrim, Row, TrimCause};
+use crate::repair::{chunkserver_calls, propose};
 
 const FILES_AT_ONCE: usize = 16;
 const CHUNKS_AT_ONCE: usize = 8;
@@ -22,6 +22,32 @@ const HEDGE_DELAY: Duration = Duration::from_millis(200);
 const STAMP_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Leader {
+    /// Carries out a step of each file's retention.
+    ///
+    /// Below level 4 the log refuses that for five minutes after a late seal, so the step goes as a request. The log doesn't
+    /// check a request against the rule, and so no change may be under way while the leader does.
+    pub(super) async fn cut_by_rules(
+        self: &Arc<Self>,
+        catalog: &Catalog,
+        cuts: Vec<(FileId, ChunkIndex)>,
+    ) -> Result<(), Refusal> {
+        let (paused, others) = cuts.into_iter().partition(|(file, _)| catalog.is_retention_paused(*file));
+        self.cut_files(catalog, others, TrimCause::Retention).await?;
+        for mut entry in self.plan_entries(catalog, paused, TrimCause::Request).await {
+            let no_changes = self.changes_under_way.write().await;
+            let has_same_rule = |file| self.read(|it| it.retention_of(file)) == catalog.retention_of(file);
+            match &mut entry {
+                Housekeeping::PlannedTrims(_, plans) => plans.retain(|plan| has_same_rule(plan.file)),
+                Housekeeping::Trim { file, .. } if has_same_rule(*file) => {}
+                _ => continue,
+            }
+            let answer = propose(self, entry).await?;
+            drop(no_changes);
+            self.send_discards_of_trim(answer).await;
+        }
+        Ok(())
+    }
+
     /// Drops each file's chunks below its cut, unless it has changed too much since `catalog`, on which the cuts were chosen.
     pub(super) async fn cut_files(
         self: &Arc<Self>,
@@ -29,21 +55,36 @@ impl Leader {
         cuts: Vec<(FileId, ChunkIndex)>,
         cause: TrimCause,
     ) -> Result<(), Refusal> {
-        if !catalog.has(Feature::OrderlyTrims) {
-            for (file, until) in cuts {
+        for entry in self.plan_entries(catalog, cuts, cause).await {
+            self.send_discards_of_trim(propose(self, entry).await?).await;
+        }
+        Ok(())
+    }
+
+    async fn send_discards_of_trim(self: &Arc<Self>, answer: Answer) {
+        let answer = self.failed_tails.withhold(answer);
+        chunkserver_calls::send_discards(self, answer, self.config.repair.request_timeout).await;
+    }
+
+    async fn plan_entries(
+        &self,
+        catalog: &Catalog,
+        cuts: Vec<(FileId, ChunkIndex)>,
+        cause: TrimCause,
+    ) -> Vec<Housekeeping> {
+        if !catalog.has(Feature::OrderlyTrims) || cuts.is_empty() {
+            let entry = |(file, until)| {
                 let chunks_max = catalog.count_steps_to(file, until);
                 let keep = Keep::From(catalog.chunk_size().start_of(until));
-                let entry = match cause {
+                match cause {
                     TrimCause::Retention => Housekeeping::Expire { files: vec![file], chunks_max },
                     TrimCause::Request | TrimCause::Force => Housekeeping::Trim { file, keep, chunks_max },
-                };
-                chunkserver_calls::discard(self, entry).await?;
-            }
-            return Ok(());
+                }
+            };
+            return cuts.into_iter().map(entry).collect();
         }
         let plans = stream::iter(cuts).map(|(file, until)| self.plan_trim(catalog, file, until, cause));
-        let plans = plans.buffered(FILES_AT_ONCE).collect().await;
-        chunkserver_calls::discard(self, Housekeeping::PlannedTrims(Added, plans)).await
+        vec![Housekeeping::PlannedTrims(Added, plans.buffered(FILES_AT_ONCE).collect().await)]
     }
 
     async fn plan_trim(

@@ -380,9 +380,14 @@ pub struct RetentionInfo {
     pub is_suspended: crate::level::Hint<2, bool>,
     /// The path is in a compacted topic, where the rule does nothing (K9).
     pub is_compacted: crate::level::Hint<3, bool>,
+    /// Why the first few files at or beneath the path have more than their rules say. Below level 4 only `Status` tells.
+    pub holds: crate::level::Hint<4, Option<Vec<String>>>,
 }
 
 impl RetentionInfo {
+    /// Each sentence about a hold has this, and then the file's path.
+    pub const HOLD_PREFIX: &str = "the retention of ";
+
     /// Refuses a rule that repeats a limit of the suspended one that it replaces or overrides. A new rule is in force at once,
     /// and its caller may only have copied that limit.
     pub fn check_revives_no_limit(&self, new: Option<Retention>) -> Result<(), crate::Refusal> {

@@ -63,6 +63,9 @@ pub struct LeaseOffer {
     pub weight: u32,
     /// The file can have no other lease until this one ends.
     pub is_exclusive: bool,
+    /// Retention keeps the lease's chunks for long enough that a writer may send with an old commit mark, though the lease may
+    /// have ended since. If that leaves a record in doubt, the leader can still look for it (V5).
+    pub outlasts_resends: crate::level::Hint<4, bool>,
 }
 
 /// Lists a file's chunks with index `from` or more, as many as `limit` and the coordinator allow.

@@ -54,6 +54,8 @@ pub struct FindRecords {
     pub writer: WriterId,
     /// In the order of their sequence numbers. Any beyond [`Self::FRAMES_MAX`] get no finding.
     pub frames: Vec<SoughtFrame>,
+    /// No lease between this one and `lease` can have stored any of them. `None` if the caller can't tell.
+    pub last_in_doubt: crate::level::Hint<4, Option<crate::Version>>,
 }
 
 impl FindRecords {

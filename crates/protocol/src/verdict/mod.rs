@@ -94,7 +94,8 @@ impl Outcome {
     }
 
     /// The outcome of the frame that lies this many bytes further into the same run.
-    fn advanced(self, bytes: u64) -> Self {
+    #[must_use]
+    pub fn advanced(self, bytes: u64) -> Self {
         match self {
             Self::Dead { copy } => Self::Dead { copy: copy + bytes },
             other => other,
@@ -148,6 +149,8 @@ impl VerdictRun {
         let continues = self.offsets.end == next.offsets.start
             && self.ordinal + self.records == next.ordinal
             && self.by_offset.advanced(bytes) == next.by_offset
+            // A trim may fall between two chunks of earlier copies.
+            && (!next.by_offset.is_dead() || next.copy_ordinal > 0)
             && self.by_number.advanced(bytes) == next.by_number;
         if continues {
             self.offsets.end = next.offsets.end;

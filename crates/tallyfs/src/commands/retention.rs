@@ -1,7 +1,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use client::Client;
 use protocol::FilePath;
+use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{
     self, GetRetention, PreviewDrop, RetentionInfo, RetentionLimit, SetRetention,
 };
@@ -64,11 +66,17 @@ impl Retention {
         let info = info.filter(|_| !is_compacted);
         let housekeeping::Retention { age, bytes, inherits } =
             info.as_ref().map(|it| it.retention).unwrap_or_default();
+        // A new rule ends the holds, though the leader may have yet to notice.
+        let holds = match info.as_ref().filter(|_| !is_change).map(|it| it.holds.0.clone()) {
+            Some(Some(holds)) => holds,
+            Some(None) => holds_in_status(&client, &self.path).await?,
+            None => Vec::new(),
+        };
         let set_on = info.map(|RetentionInfo { set_on, .. }| set_on);
         if global.json {
             let age_s = age.map(|age| age.as_secs_f64());
             return output::json(
-                &json!({ "path": self.path, "age_s": age_s, "bytes": bytes, "set_on": set_on }),
+                &json!({ "path": self.path, "age_s": age_s, "bytes": bytes, "set_on": set_on, "holds": holds }),
             );
         }
         let rule = show_retention(housekeeping::Retention::new(age, bytes));
@@ -80,6 +88,18 @@ impl Retention {
             Some(RetentionLimit::Age) => "; its limit on age follows the directories above",
             Some(RetentionLimit::Bytes) => "; its limit on size follows the directories above",
         };
-        show!("{} keeps {rule}{}{follows}", self.path, inherited.unwrap_or_default())
+        let holds = String::from_iter(holds.iter().map(|hold| format!("\nnotice: {hold}")));
+        show!("{} keeps {rule}{}{follows}{holds}", self.path, inherited.unwrap_or_default())
     }
+}
+
+/// Below level 4 only the status has them, and not every token may see that.
+async fn holds_in_status(client: &Client, path: &FilePath) -> Result<Vec<String>> {
+    let mut notices = match client.call(&Status).await {
+        Err(client::Error::Forbidden(_)) => Vec::new(),
+        status => status?.notices,
+    };
+    let start = format!("{}{}", RetentionInfo::HOLD_PREFIX, path.as_str().trim_end_matches('/'));
+    notices.retain(|notice| notice.strip_prefix(&start).is_some_and(|rest| rest.starts_with([' ', '/'])));
+    Ok(notices)
 }

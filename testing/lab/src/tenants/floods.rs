@@ -229,7 +229,7 @@ pub fn all() -> Result<Vec<Flood>> {
         FindRecords => {
             let (lease, writer) = (lease(it).id, protocol::WriterId(runtime::random()));
             let sought = |nth| SoughtFrame { sequence: protocol::Sequence(nth), records: 1, payload_checksum: 0, bound: Default::default() };
-            it.call(FindRecords { added: Added, lease, writer, frames: (0..FindRecords::FRAMES_MAX as u64).map(sought).collect() }).await
+            it.call(FindRecords { added: Added, lease, writer, last_in_doubt: None.into(), frames: (0..FindRecords::FRAMES_MAX as u64).map(sought).collect() }).await
         };
         CreateSnapshot => take_snapshot(it).await;
         RemoveSnapshot => {

@@ -76,6 +76,7 @@ mod restarted_coordinators;
 mod restarts;
 mod restored_leases;
 mod retention;
+mod retention_holds;
 mod retry_storms;
 mod rolled_back_coordinators;
 mod rotten_logs;

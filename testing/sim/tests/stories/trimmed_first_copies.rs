@@ -96,6 +96,29 @@ fn no_reader_that_has_had_a_first_copy_is_stopped_or_given_the_second_after_a_tr
     });
 }
 
+#[test]
+fn a_new_reader_gets_a_resend_whose_first_copy_was_trimmed_after_it_was_judged() {
+    usual().tell(async |cluster, client| {
+        let second_copy = store_b_twice(cluster, &client).await;
+        cluster.force_trim(&cluster.files()[0], second_copy).await;
+        for number_order in [false, true] {
+            let options = ReadOptions { number_order, ..Default::default() };
+            assert_eq!(read_with(&client, options).await, ("bc".to_owned(), None));
+        }
+        assert_eq!(consume(&client, "new", 9, false).await.unwrap(), "bc");
+
+        let (file, size) = (cluster.files()[0].id, cluster.chunk_size());
+        let pages = client.chunk_pages(file, size, size.index_of(second_copy), false).await.unwrap();
+        let object = pages.only_first().await.unwrap().unwrap().measure().await.unwrap().unwrap();
+        let (bytes, mut text) = (object.bytes, Vec::new());
+        let mut reader = object.read(0..bytes, |_| false).await.unwrap();
+        while let Some(piece) = reader.next().await.unwrap() {
+            text.extend(piece);
+        }
+        assert_eq!((text.len() as u64, text[0]), (bytes, b'c'), "the object has changed");
+    });
+}
+
 /// The cursor is just behind retention, on a wide file whose many writers are all resending.
 #[test]
 fn a_cursor_that_is_just_ahead_of_the_trims_of_a_wide_file_is_not_stopped_by_a_failover_among_many_writers() {

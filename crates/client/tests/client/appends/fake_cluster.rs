@@ -188,7 +188,13 @@ impl Script {
                 limit: first + RANGE_CHUNKS,
             };
             let lease = FakeLease {
-                offer: LeaseOffer { lease, past_was_fenced: false, weight, is_exclusive },
+                offer: LeaseOffer {
+                    lease,
+                    past_was_fenced: false,
+                    weight,
+                    is_exclusive,
+                    outlasts_resends: true.into(),
+                },
                 overlaps: self.open_leases().map(|(version, _)| version).collect(),
                 has_ended: false,
                 was_fenced: false,

@@ -106,6 +106,7 @@ fn offers(leader: &Leader, catalog: &Catalog, past: LeaseId, grants: &[&Grant]) 
         past_was_fenced,
         weight: placement::offer_weight(leader, grant),
         is_exclusive: catalog.concurrent_lease(grant).is_none(),
+        outlasts_resends: catalog.outlasts_resends(past.file).into(),
     };
     grants.iter().map(offer).collect()
 }

@@ -14,7 +14,7 @@ use protocol::{ChunkIndex, LeaseId, Offset, Principal, Refusal, TokenId, WriterI
 use runtime::{Backoff, Instant};
 use tokio::sync::SetOnce;
 
-use super::listing::Lister;
+use super::listing::{Lister, Plan};
 use super::{JOB_IDLE_TIMEOUT, RETRY_DELAY_MIN};
 use crate::catalog::{Catalog, ChunkStanding, StoredChunk};
 use crate::service::Leader;
@@ -119,7 +119,7 @@ impl Lister<'_> {
     /// The findings that are certain by now, which are those of a prefix of the frames.
     async fn find(
         &self,
-        FindRecords { lease, writer, frames, .. }: &FindRecords,
+        FindRecords { lease, writer, frames, last_in_doubt, .. }: &FindRecords,
     ) -> Result<Vec<Finding>, Refusal> {
         let (catalog, file) = (self.catalog, lease.file);
         catalog.live_file(file)?;
@@ -128,19 +128,31 @@ impl Lister<'_> {
         let bound = frames.iter().map(|frame| frame.bound).min().unwrap_or(start);
         let context = catalog.search_context(lease.handle(first), bound)?;
         let sought = frames.iter().map(|frame| (as_if_stored(*writer, frame, start), None));
-        let mut search = Search::new(catalog.scope(&context), sought);
+        let mut scope = catalog.scope(&context);
+        // If the writer's only lease in doubt has been kept for it, no other trimmed chunk can have had its records.
+        let tail = last_in_doubt.filter(|_| bound < scope.trimmed_to);
+        let tail =
+            tail.and_then(|version| self.leader.failed_tails.chunks_from(LeaseId { file, version }, bound));
+        if tail.is_some() {
+            runtime::cover("a late writer's records are looked for in a trimmed lease");
+            scope.trimmed_to = Offset(0);
+        }
+        let mut search = Search::new(scope, sought);
 
         let horizon = FindResendHorizon { file, offset: start, window: DEFAULT_RESEND_WINDOW };
         let horizon =
             catalog.chunk_size().index_of(catalog.resend_horizon(&horizon, self.leader.clock.uptime())?);
-        let plan = self.plan(file, &mut search, is_affordable_below(horizon));
+        let plan = match tail {
+            Some(chunks) => Plan { chunks, obstacle: None },
+            None => self.plan(file, &mut search, is_affordable_below(horizon)),
+        };
         let is_complete =
             self.search(&mut search, &context, &plan.chunks).await.is_ok() && plan.obstacle.is_none();
 
         let findings =
             search.outcomes(Order::Offsets).zip(search.copy_ordinals()).map_while(|(outcome, ordinal)| {
                 match outcome {
-                    Outcome::Dead { copy } => self.found(file, copy, ordinal?),
+                    Outcome::Dead { copy } => self.found(&plan, copy, ordinal?),
                     Outcome::Live => is_complete.then_some(Finding::Absent { bound: start }),
                     Outcome::Doubtful { .. } => is_complete.then_some(Finding::Unknown),
                 }
@@ -149,8 +161,9 @@ impl Lister<'_> {
     }
 
     /// A copy is acknowledged only once three holders have confirmed it (S5).
-    fn found(&self, file: protocol::FileId, offset: Offset, ordinal: u32) -> Option<Finding> {
-        let chunk = self.catalog.stored_chunk(file, self.catalog.chunk_size().index_of(offset))?;
+    fn found(&self, plan: &Plan, offset: Offset, ordinal: u32) -> Option<Finding> {
+        let chunk =
+            plan.chunks.iter().find(|it| it.handle.index == self.catalog.chunk_size().index_of(offset))?;
         let lease = chunk.handle.lease;
         let number = self.catalog.records_before(chunk.handle).map(|(first, before)| AwaitNumberOf {
             added: Added,

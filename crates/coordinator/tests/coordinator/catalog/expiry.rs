@@ -27,11 +27,15 @@ impl Log {
     }
 }
 
+fn at_level_3() -> Log {
+    Log::with(Settings { level: protocol::level::Level(3).into(), ..Settings::default() }, 3, 3)
+}
+
 #[test]
-fn retention_waits_for_a_seal_and_then_as_long_again_but_at_least_five_minutes() {
+fn below_level_4_the_log_refuses_retention_after_a_seal_for_as_long_again_but_at_least_five_minutes() {
     for rule in [BY_AGE, BY_SIZE] {
         for (wait_seconds, catch_up_seconds) in [(20, 300), (1000, 1002)] {
-            let mut log = Log::new(3, 3);
+            let mut log = at_level_3();
             let file = log.create("/file");
             let skipped = log.grant(file);
             log.end(skipped).unwrap();
@@ -72,7 +76,7 @@ fn retention_takes_a_lease_that_was_failed_over_whole_or_not_at_all() {
 
 #[test]
 fn retention_waits_until_a_seal_is_final_and_then_lets_consumers_catch_up() {
-    let mut log = Log::new(3, 3);
+    let mut log = at_level_3();
     let file = log.create("/file");
     let lease = log.grant(file);
     log.retain("/file", BY_AGE);

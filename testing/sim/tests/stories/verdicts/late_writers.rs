@@ -19,7 +19,13 @@ fn request(lease: &Lease, writer: WriterId, sequences: std::ops::Range<u64>) -> 
         payload_checksum: crc(&record(it)),
         bound: Offset(0),
     };
-    FindRecords { added: Added, lease: lease.id, writer, frames: sequences.map(sought).collect() }
+    FindRecords {
+        added: Added,
+        lease: lease.id,
+        writer,
+        last_in_doubt: None.into(),
+        frames: sequences.map(sought).collect(),
+    }
 }
 
 fn found_offsets(findings: &[Finding]) -> Vec<Offset> {

@@ -7,6 +7,7 @@ mod kafka_ends;
 mod late_writers;
 mod outcomes;
 mod reopened;
+mod views;
 
 use std::rc::Rc;
 

@@ -85,7 +85,9 @@ fn a_snapshot_supplies_evidence_and_keeps_verdicts_until_it_is_removed() {
         client.create_snapshot(PATH, "old").await.unwrap();
         trim(cluster, &client, copies.resends[0]).await;
         finalize(&client).await;
-        assert_eq!(outcomes(&client, file, &copies.resends).await, copies.true_outcomes());
+        let doubtful =
+            Outcome::Doubtful { follows_later_record: false, gone_to: Offset(3 * FRAME_BYTES as u64) };
+        assert_eq!(outcomes(&client, file, &copies.resends).await, [doubtful, doubtful, Outcome::Live]);
 
         trim(cluster, &client, copies.resends[0] + CHUNK_BYTES.into()).await;
         let open = OpenInSnapshot { added: Added, path: PATH.parse().unwrap(), name: "old".to_owned() };

@@ -2,6 +2,7 @@
 
 mod batches;
 mod closing;
+mod retention;
 
 use std::rc::Rc;
 use std::time::Duration;
