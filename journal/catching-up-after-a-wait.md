@@ -15,7 +15,7 @@ These were reasoned against the existing stories, and only the last was built.
 | Suspend for as long as the wait, with no minimum | It lost. The file grows during the wait and again after it, which is twice the space |
 | Only apply the rule late | It lost. A chunk that was due before the wait goes the moment that its servers return, even in an idle file where keeping it costs nothing |
 | Only drop as much as is appended | It lost. If writers waited too, their burst pushes out the sealed chunk before any reader has it |
-| Keep the hold in the catalog, with its end | It lost. That needs level 4, and free space is known only to the leader |
+| Have the log enforce the hold | It lost. Free space is known only to the leader. The log records only when the readers' time ends, for the next leader |
 | Both limits, in the leader | Chosen |
 
 ## Below level 4

@@ -13,6 +13,8 @@ A seal that took over 5 s suspended its file's retention for at least five minut
 
 [One hold](../catching-up-after-a-wait.md) replaces both. It costs as much space as the wait lasted, and ends if space is short or the rule is set again. It takes effect at every level.
 
+An independent test of the core also found that each new leader held every file with overdue chunks, so that elections kept retention off for good. From level 4 a wait for servers is logged, and a new leader holds only what the log shows. Below that, such holds end once a chunk is ten minutes overdue.
+
 Retention still can't pass a seal that isn't final, since nobody can have read the records behind it. `status` and `retention` now say so.
 
 ## Test
@@ -21,7 +23,7 @@ Retention still can't pass a seal that isn't final, since nobody can have read t
 cargo retest --test stories retention_holds
 ```
 
-The mutants are `obey-the-old-pause`, `hold-on-full-disks` and `hold-against-the-operator`.
+The mutants are `obey-the-old-pause`, `hold-on-full-disks`, `hold-at-every-election` and `hold-against-the-operator`.
 
 ## Cost
 

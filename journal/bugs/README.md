@@ -127,6 +127,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L1380](L1380-a-cursor-passed-a-restore.md) | Fixed | A directory's cursor passed a restore if the directory had been empty |
 | [L1385](L1385-a-stream-passed-a-trim-in-a-new-file.md) | Fixed | A Spark stream skipped what retention took from a new file |
 | [L1388](L1388-a-stream-passed-a-removal-in-a-trigger.md) | Fixed | A Spark stream passed a file that was removed during a trigger |
+| [L1325](L1325-dead-frames-counted-for-retention.md) | Fixed | After a failover, a limit on size dropped records that it was to keep |
 
 | Wrong answers | State | What happened |
 |---|---|---|

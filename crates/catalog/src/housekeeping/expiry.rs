@@ -188,6 +188,14 @@ impl Catalog {
         self.hold_retention(skipped.id.file, waited);
     }
 
+    pub(super) fn hold_retentions(&mut self, waits: Vec<(FileId, Duration)>) {
+        for (file, waited) in waits {
+            if self.live_file(file).is_ok() {
+                self.hold_retention(file, waited);
+            }
+        }
+    }
+
     /// Gives readers time to catch up with records that they have been kept from for `waited`.
     pub(crate) fn hold_retention(&mut self, file: FileId, waited: Duration) {
         let least = if self.has(Feature::CatchUps) { Duration::ZERO } else { OLD_PAUSE_MIN };

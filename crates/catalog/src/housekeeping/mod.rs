@@ -1,6 +1,7 @@
 //! The commands of repair, retention and the operator: all that happens to a chunk after it is recorded.
 
 mod coding_rules;
+mod counted_bytes;
 mod decommission;
 mod drop_preview;
 mod expiry;
@@ -19,7 +20,7 @@ mod trim_holds;
 mod trim_limit;
 pub(crate) mod undeleted_rules;
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use protocol::inventory::Item;
 use protocol::level::Added;
@@ -131,6 +132,8 @@ pub enum Housekeeping {
     NumberSeal(Added<3>, LeaseId),
     /// A writer has proved this commit mark of a lease whose seal is provisional (S13).
     RaiseCommit(Added<3>, LeaseId, protocol::Offset),
+    /// Each file's readers have waited this long for a chunk's servers, and the next leader is to let them catch up too (W8).
+    HoldRetention(Added<4>, Vec<(FileId, Duration)>),
 }
 
 impl Catalog {
@@ -155,6 +158,7 @@ impl Catalog {
 
             Housekeeping::Trim { file, keep, chunks_max } => return self.trim(file, keep, chunks_max),
             Housekeeping::Expire { files, chunks_max } => return Ok(self.expire(&files, chunks_max)),
+            Housekeeping::HoldRetention(_, waits) => self.hold_retentions(waits),
             Housekeeping::PlannedTrims(_, trims) => return self.apply_planned_trims(trims),
             Housekeeping::Purge { trash, chunks_max } => return Ok(self.purge(&trash, chunks_max)),
             Housekeeping::Undelete { nonce, seen, node, to } => {

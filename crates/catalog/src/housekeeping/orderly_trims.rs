@@ -74,7 +74,10 @@ impl Catalog {
             Keep::From(offset) => {
                 (self.below_kept_numbers(file, self.chunk_size().index_of(offset), now), None)
             }
-            Keep::Within(_) => (self.below_kept_numbers(file, reached, now), Some(Trimmer::Request)),
+            Keep::Within(rule) => {
+                let asked = reached.min(self.first_kept_by_size(file, rule, now));
+                (self.below_kept_numbers(file, asked, now), Some(Trimmer::Request))
+            }
             // Its caller has gone by the numbers already.
             Keep::InOrderFrom(..) => (self.below_earlier_copies(file, reached), Some(Trimmer::Request)),
             Keep::OnlyFrom(..) => return reached,
@@ -131,6 +134,7 @@ impl Catalog {
         };
         let end =
             leniency.catch_up.map_or(ChunkIndex(u32::MAX), |it| self.first_kept_for(it, file, rule, now));
+        let end = end.min(self.first_kept_by_size(file, rule, now));
         let step = |steps_back| self.step_of_rule(file, rule, end, chunks_max, steps_back, now);
         if !leniency.has_space {
             return step(STEPS_BACK_MAX);

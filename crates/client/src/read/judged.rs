@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use protocol::frame::Kind;
+use protocol::level::Feature;
 use protocol::verdict::{Order, Outcome};
 use protocol::{Offset, RecordNumber, Version};
 
@@ -280,6 +281,8 @@ impl<S: FrameSource> JudgedReader<S> {
         self.file_start.is_none_or(|start| copy < start)
             && self.delivered_from().is_none_or(|from| copy < from)
             && (self.order == Order::Numbers || copy < self.began())
+            // A reader's own search finds no copy that has been trimmed.
+            && self.source.client.known_level().has(Feature::Verdicts)
     }
 
     /// Whether a copy was put back below the readers' start, so that whoever read up to there may have come too soon for it (S11).

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
+use protocol::level::Added;
 use protocol::messages::housekeeping::Mode;
 use protocol::{ChunkIndex, FileId, Refusal};
 
@@ -104,8 +105,13 @@ async fn trim(
         }
     }
     let (catalog, now) = (leader.read(Catalog::clone), leader.clock.uptime());
-    leader.held_trims.replace(&all_holds, held.reasons(Look { catalog: &catalog, now, has_space }).collect());
+    let look = Look { catalog: &catalog, now, has_space };
+    leader.held_trims.replace(&all_holds, held.reasons(look).collect());
+    let unlogged = held.unlogged(look);
     drop(catalog);
+    for waits in unlogged.chunks(chunks_max as usize) {
+        propose(leader, Housekeeping::HoldRetention(Added, waits.to_vec())).await?;
+    }
     join_all(all_holds.iter().map(|(file, hold)| leader.judge_for_trim(*file, hold))).await;
     Ok(())
 }

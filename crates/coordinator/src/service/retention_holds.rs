@@ -6,14 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use protocol::level::Feature;
 use protocol::messages::housekeeping::Retention;
 use protocol::{FileId, LogIndex};
 
 use crate::catalog::{Catalog, CatchUp, Leniency, PROMPT_SEAL_TIME_MAX, TrimStep, Uptime};
 use crate::servers::ServerRegistry;
 
-/// The most that counts of a wait for servers, and of whatever an earlier leader was waiting for.
-const UNLOGGED_WAIT_MAX: Duration = Duration::from_secs(5 * 60);
+/// The most that counts of a wait for servers.
+const SERVERS_WAIT_MAX: Duration = Duration::from_secs(5 * 60);
 /// A disk is nearly full once it has less than this part of its size left, besides its reserve.
 const SPARE_ROOM_DIVISOR: u64 = 10;
 /// The cluster is short of space once this part of its disks are nearly full.
@@ -81,15 +82,19 @@ pub struct Look<'a> {
 pub struct RetentionHolds(BTreeMap<FileId, FileHold>);
 
 impl RetentionHolds {
-    /// The log doesn't say which files the last leader held, but it shows what that leader left undropped, and for how long.
-    /// Their readers' time to catch up begins again.
+    /// Below level 4 the log doesn't say which files the last leader held for their servers, but it shows what that leader left
+    /// undropped, and for how long. Their readers' time to catch up begins again, unless they have had all that they could be owed.
     pub fn inherit(catalog: &Catalog, chunks_max: u32) -> Self {
+        if catalog.has(Feature::CatchUps) {
+            return Self(BTreeMap::new());
+        }
         let (now, folded) = (catalog.uptime(), catalog.as_if_folded());
         let hold = |file| {
             let step =
                 folded.next_step_of_rule(file, chunks_max, Leniency { catch_up: None, has_space: true }, now);
             matches!(step, TrimStep::Cut(_)).then_some(())?;
-            let waited = catalog.time_past_retention(file, now)?.min(UNLOGGED_WAIT_MAX);
+            let waited = catalog.time_past_retention(file, now)?;
+            let waited = waited.min((2 * SERVERS_WAIT_MAX).checked_sub(waited)?);
             let mut hold = FileHold::default();
             hold.grant(file, waited, SeenRule::of(file, catalog), catalog, now);
             Some((file, hold))
@@ -119,11 +124,28 @@ impl RetentionHolds {
             let since = Uptime(now.0.saturating_sub(earlier));
             hold.for_servers.get_or_insert_with(|| Wait { since, seen: SeenRule::of(file, catalog) });
         } else if let Some(Wait { since, seen }) = hold.for_servers.take() {
-            hold.grant(file, now.since(since).unwrap_or_default().min(UNLOGGED_WAIT_MAX), seen, catalog, now);
+            hold.grant(file, now.since(since).unwrap_or_default().min(SERVERS_WAIT_MAX), seen, catalog, now);
         }
         hold.follow_catalog(file, look);
         let leniency = Leniency { catch_up: hold.granted.map(|it| it.catch_up), has_space };
         (!hold.awaits_servers(file, look)).then_some(leniency)
+    }
+
+    /// The waits for servers that the log should have, so that the next leader lets their readers catch up too. One that goes on is
+    /// logged again as it grows.
+    pub fn unlogged(&self, look: Look<'_>) -> Vec<(FileId, Duration)> {
+        let Look { catalog, now, .. } = look;
+        let unlogged = |(&file, hold): (&FileId, &FileHold)| {
+            let (owed, slack) = match hold.for_servers.filter(|_| hold.awaits_servers(file, look)) {
+                Some(wait) => {
+                    now.since(wait.since).map(|it| it.min(SERVERS_WAIT_MAX)).map(|it| (it, it / 2))?
+                }
+                None => (hold.granted?.until.since(now)?, Duration::ZERO),
+            };
+            let logged = catalog.file(file)?.retention_resumes.since(now).unwrap_or_default();
+            (logged + slack.max(PROMPT_SEAL_TIME_MAX) < owed).then_some((file, owed))
+        };
+        self.0.iter().filter(|_| catalog.has(Feature::CatchUps)).filter_map(unlogged).collect()
     }
 
     /// Forgets the waits for chunks that are no longer due to go.

@@ -109,6 +109,30 @@ fn retention_keeps_a_failed_leases_last_chunks_for_as_long_as_their_resent_copie
     });
 }
 
+/// The rule keeps nine records. Only eight follow "wxyz", though there are ten frames.
+#[test]
+fn a_limit_on_size_counts_no_dead_frame() {
+    story_at(Level::NEWEST).tell(async |cluster, client| {
+        append(cluster, &client, "wxyz").await;
+        let lease = cluster.lease(cluster.files()[0].id).unwrap().id;
+        client.call(&protocol::messages::admin::FailOver { lease }).await.unwrap();
+        sleep(20 * SECOND).await;
+        store_de_twice(cluster, &client).await;
+        append(cluster, &client, "fgh").await;
+        sleep(2 * SECOND).await;
+        let rule = Retention::new(None, Some(8 * (FRAME_BYTES - protocol::frame::HEADER_BYTES) as u64 + 1));
+        keep_only(cluster, &client, rule).await;
+        sleep(30 * SECOND).await;
+        let mut trim = client.prepare_trim(PATH, &Stop::Offset(Offset(0))).await.unwrap();
+        trim.keep = Keep::Within(rule);
+        assert_eq!(client.change(&trim).await, Ok(Offset(0)));
+        assert_eq!(read(&client).await, ("wxyzabcdefgh".to_owned(), None));
+        append(cluster, &client, "ijklm").await;
+        sleep(5 * SECOND).await;
+        assert_eq!(read(&client).await, ("abcdefghijklm".to_owned(), None));
+    });
+}
+
 #[test]
 fn a_trim_waits_for_resends_to_be_judged_and_says_so_unless_it_is_forced() {
     story_at(Level::NEWEST).tell(async |cluster, client| {

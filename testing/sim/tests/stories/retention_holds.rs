@@ -112,3 +112,17 @@ fn a_hold_ends_when_space_is_short() {
         });
     }
 }
+
+#[test]
+fn an_election_begins_no_hold() {
+    three_servers_at(Level::NEWEST).tell(async |cluster, client| {
+        append(cluster, &client, "abcde").await;
+        sleep(100 * SECOND).await;
+        set_retention(&client, PATH, Some(5)).await;
+        let leader = [cluster.leader().clone()];
+        cut_power(&leader);
+        restart(&leader);
+        sleep(15 * SECOND).await;
+        assert!(client.stat(PATH).await.unwrap().file.unwrap().start.0 > 0);
+    });
+}
