@@ -11,7 +11,7 @@ use kafka_protocol::messages::{
     DeleteGroupsRequest, FetchRequest, InitProducerIdRequest, ListOffsetsRequest, ProduceRequest,
     RequestHeader, ResponseHeader, SaslAuthenticateRequest, SaslHandshakeRequest, TopicName,
 };
-use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use kafka_protocol::records::{
     Compression, Record, RecordBatchDecoder, RecordBatchEncoder, RecordEncodeOptions, TimestampType,
 };
@@ -183,19 +183,21 @@ pub struct KafkaConnection {
     stream: Stream,
     pub(crate) topic: TopicName,
     pub(crate) partition: i32,
+    pub(crate) client_id: Option<StrBytes>,
 }
 
 impl KafkaConnection {
     pub async fn open(gateway: &Machine, file: &QueueFile) -> io::Result<Self> {
         let stream = runtime::net::connect(&format!("{}:{PORT}", gateway.name())).await?;
         let (topic, partition) = partition_of(file);
-        Ok(Self { stream, topic, partition })
+        Ok(Self { stream, topic, partition, client_id: None })
     }
 
     pub async fn send<R: Request>(&mut self, request: &R) -> io::Result<()> {
         let mut frame = vec![0; 4];
         let header =
             RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version::<R>());
+        let header = header.with_client_id(self.client_id.clone());
         header.encode(&mut frame, R::header_version(version::<R>())).expect("the header is sound");
         request.encode(&mut frame, version::<R>()).expect("the request is sound");
         let bytes = frame.len() as u32 - 4;
@@ -215,6 +217,12 @@ impl KafkaConnection {
         ResponseHeader::decode(&mut frame, R::Response::header_version(version::<R>()))
             .expect("gateways send sound headers");
         Ok(R::Response::decode(&mut frame, version::<R>()).expect("gateways send sound responses"))
+    }
+
+    /// Hangs up, and returns once the gateway has too.
+    pub(crate) async fn close(mut self) -> io::Result<()> {
+        self.stream.writer.shutdown().await?;
+        self.stream.reader.read_to_end(&mut Vec::new()).await.map(drop)
     }
 
     pub async fn new_producer_id(&mut self) -> io::Result<Result<i64, ResponseError>> {

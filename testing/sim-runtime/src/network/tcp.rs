@@ -85,7 +85,7 @@ struct End {
     sent_finish: bool,
     received_finish: bool,
     was_reset: bool,
-    /// It has no linger, so what is still in flight at its close is lost.
+    /// It has no linger, so what its kernel would have to send again is lost at its close.
     resets_on_close: bool,
     reader: Option<Waker>,
     writer: Option<Waker>,
@@ -353,7 +353,8 @@ impl TcpState {
     }
 
     pub fn read(&mut self, id: EndId, into: &mut ReadBuf<'_>, waker: &Waker) -> Poll<io::Result<()>> {
-        let Some(end) = self.end(id).filter(|end| !end.was_reset) else {
+        // As on Linux, what came before a reset can still be read.
+        let Some(end) = self.end(id).filter(|end| !end.was_reset || !end.received.is_empty()) else {
             return Poll::Ready(Err(ErrorKind::ConnectionReset.into()));
         };
         if end.received.is_empty() && !end.received_finish {
@@ -390,10 +391,7 @@ impl TcpState {
     pub fn drop_half(&mut self, id: EndId) {
         match self.end(id) {
             Some(end) if end.halves == 1 && end.resets_on_close => {
-                end.outgoing.truncate(1);
-                if let Some((_, Packet::Data(scheduled))) = end.outgoing.front_mut() {
-                    scheduled.clear();
-                }
+                self.lose_undeliverable(id);
                 self.abort(id)
             }
             Some(end) if end.halves == 1 && !end.received.is_empty() => self.abort(id),
@@ -424,6 +422,17 @@ impl TcpState {
         if let Some(end) = self.end(id) {
             end.halves = 0;
             self.send(id, Packet::Reset);
+        }
+    }
+
+    /// Drops what needs its kernel to send it again. What is on its way arrives, however slow the link.
+    fn lose_undeliverable(&mut self, id: EndId) {
+        let is_held = self.held.iter().any(|it| (it.connection, it.side) == (id.connection, id.side));
+        let is_on_its_way = !is_held && self.can_deliver_next(&self.connections[&id.connection], id.side);
+        let Some(end) = self.end(id).filter(|_| !is_on_its_way) else { return };
+        end.outgoing.truncate(1);
+        if let Some((_, Packet::Data(scheduled))) = end.outgoing.front_mut() {
+            scheduled.clear();
         }
     }
 
@@ -509,6 +518,7 @@ impl TcpState {
         {
             match packet {
                 Packet::Data(_) if to.halves == 0 => unwanted = true,
+                Packet::Data(_) if to.was_reset => {}
                 Packet::Data(bytes) if bytes.is_empty() => {}
                 Packet::Data(bytes) => to.received.push_back(bytes),
                 Packet::Finish => to.received_finish = true,

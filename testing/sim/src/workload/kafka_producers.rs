@@ -1,7 +1,8 @@
 //! Kafka producers, which write to the same files as native writers, through the gateways on the clients' machines.
 //!
 //! An idempotent one sends each batch until it is acknowledged, and is quick to try another gateway, so rivals are common.
-//! Any other never sends a batch twice, so a second copy of one would be the gateway's doing.
+//! Any other never sends a batch twice, so a second copy of one would be the gateway's doing. It may give up on its
+//! batches at any moment and go on through another gateway, and those mustn't be stored after its later ones (S25).
 //!
 //! In a secured cluster, some have a token of their own. They renew it between tries, and try the workload's token too.
 
@@ -102,7 +103,7 @@ impl Producer<'_> {
     async fn deliver(&mut self) -> bool {
         let random = self.cluster.random();
         if !self.next.is_idempotent {
-            return matches!(runtime::timeout(Duration::from_secs(60), self.attempt()).await, Ok(Ok(None)));
+            return self.deliver_once().await;
         }
         let mut patience = random.time(Duration::from_millis(2)..=Duration::from_secs(30));
         loop {
@@ -127,10 +128,37 @@ impl Producer<'_> {
         }
     }
 
+    /// It goes on after giving up only once its gateway has hung up, since nothing can order a batch that is still on its way
+    /// to one. Below level 4, nothing fences one that is on its way to a primary either.
+    async fn deliver_once(&mut self) -> bool {
+        const TIMEOUT: Duration = Duration::from_secs(60);
+        let (random, is_fenced) = (self.cluster.random(), self.cluster.level().has(Feature::Fences));
+        if !is_fenced {
+            return matches!(runtime::timeout(TIMEOUT, self.attempt()).await, Ok(Ok(None)));
+        }
+        let connecting = async {
+            match self.connection.take() {
+                Some(connection) => Ok(connection),
+                None => self.connect().await,
+            }
+        };
+        let Ok(Ok(mut connection)) = runtime::timeout(TIMEOUT, connecting).await else { return false };
+        let patience = Duration::from_millis(random.spread(1..=60_000) as u64);
+        if let Ok(Ok(None)) = runtime::timeout(patience, self.send_on(&mut connection)).await {
+            self.connection = Some(connection);
+            return true;
+        }
+        runtime::cover("a Kafka producer gives up on a batch and goes on");
+        self.unacknowledged.clear();
+        matches!(runtime::timeout(TIMEOUT, connection.close()).await, Ok(Ok(())))
+    }
+
     async fn connect(&self) -> io::Result<KafkaConnection> {
         let gateway = &self.cluster.random().pick(&self.cluster.clients).machine;
         let token = self.token.map(|(token, _)| token).or(self.cluster.token.get());
-        self.cluster.connect_to_gateway_as(gateway, &self.file, token).await
+        let mut connection = self.cluster.connect_to_gateway_as(gateway, &self.file, token).await?;
+        connection.client_id = Some(self.next.producer.to_string().into());
+        Ok(connection)
     }
 
     /// Its connection keeps the old secret until a gateway closes it.
@@ -154,11 +182,17 @@ impl Producer<'_> {
 
     /// Sends every unacknowledged batch, and gives the first error. The connection is kept only if there is none.
     async fn attempt(&mut self) -> io::Result<Option<ResponseError>> {
-        let (cluster, random) = (self.cluster, self.cluster.random());
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
             None => self.connect().await?,
         };
+        let error = self.send_on(&mut connection).await?;
+        self.connection = error.is_none().then_some(connection);
+        Ok(error)
+    }
+
+    async fn send_on(&mut self, connection: &mut KafkaConnection) -> io::Result<Option<ResponseError>> {
+        let (cluster, random) = (self.cluster, self.cluster.random());
         for (_, batch) in &self.unacknowledged {
             let request =
                 connection.produce_request(batch.clone()).with_timeout_ms(*random.pick(&[0, 30_000]));
@@ -180,7 +214,6 @@ impl Producer<'_> {
             }
             self.unacknowledged.pop_front();
         }
-        self.connection = Some(connection);
         Ok(None)
     }
 }
