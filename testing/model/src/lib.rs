@@ -10,6 +10,7 @@
 
 pub mod absences;
 pub mod consumers;
+pub mod keepers;
 pub mod late_disk;
 mod log;
 mod machines;

@@ -3,6 +3,7 @@
 mod absences;
 mod consumers;
 mod explore;
+mod keepers;
 mod late_disk;
 mod numbers;
 mod stays;
