@@ -13,6 +13,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Knowing an old image](knowing-an-old-image.md): each disk keeps raising a stamp, and the catalog is its witness.
 - [Waiting for every disk](waiting-for-every-disk.md): why no timer ends a seal by default, and how a kill is told from a clone.
 - [Sealing without the third disk](sealing-without-the-third-disk.md): what a site's power cut needs, and what the model said about that disk's return.
+- [Keepers of the commit mark](keepers.md): a design that seals beside two dead servers and hides nothing, with its model, its measured cost and a plan.
 - [Reopening a seal](reopening-a-seal.md): a late disk's frames go back in place, whether or not they prove a commit, and readers catch up.
 - [Seals that never change](seals-that-never-change.md): late frames go to a new file, a mark is raised only where two losses can't undo that, and a loss is one range.
 - [The main job under faults](the-main-job-under-faults.md): every reader of real logs, and writers' stalls and followers' lag beside those of 0.3.0.
