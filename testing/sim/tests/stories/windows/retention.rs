@@ -1,7 +1,5 @@
 //! A writer goes on after a failover, though retention has passed its bound (V5).
 
-use protocol::messages::admin::FailOver;
-
 use super::*;
 use crate::witnesses::set_retention;
 
@@ -91,18 +89,22 @@ fn pause_a_writer(has_election: bool) {
 /// The writer hears nothing of its lease's end, and its next record meets a former primary that is paused.
 #[test]
 fn a_quiet_writer_sends_no_record_with_a_mark_that_retention_may_have_passed() {
-    with_one_client().tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         set_retention(&client, PATH, Some(5)).await;
         let (appender, primary) = warm_appender(cluster, &client).await;
         sleep(6 * SECOND).await;
         assert_eq!(send(cluster, &appender, "b").await, [Ok(Offset(1000))]);
-        client.call(&FailOver { lease: lease_of(cluster).0.id }).await.unwrap();
-        sleep(20 * SECOND).await;
-        assert!(start(&client).await > Offset(0));
+        let secondary = lease_of(cluster).1[1].clone();
+        secondary.machine.pause();
+        append(cluster, &cluster.client(), "x").await;
+        secondary.machine.resume();
+        while start(&client).await == Offset(0) {
+            sleep(SECOND).await;
+        }
         let leader = cluster.leader().clone();
         leader.stop(Stop::Crash);
         leader.restart();
-        sleep(10 * SECOND).await;
+        sleep(5 * SECOND).await;
         primary.machine.pause();
         let outcomes = send(cluster, &appender, "c").await;
         assert!(outcomes[0].is_ok(), "{outcomes:?}");
