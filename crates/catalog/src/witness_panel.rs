@@ -32,7 +32,7 @@ impl PanelMember {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WitnessPanel {
     pub members: BTreeSet<PanelMember>,
-    /// How many more witnesses a change needs than the check relies on. That many may be on old images that nobody can tell.
+    /// How many witnesses a change needs beyond the fewest for a panel of this size. Each lets the check do without one more member.
     pub spare_witnesses: usize,
 }
 
@@ -51,6 +51,11 @@ impl WitnessPanel {
     /// How many members must save a position.
     pub fn witness_count(&self) -> usize {
         witnesses_among(self.members.len()) + self.spare_witnesses
+    }
+
+    /// Has a change need `count` witnesses, or the fewest for a panel of this size if that is more.
+    pub fn needing(self, count: usize) -> Self {
+        Self { spare_witnesses: count.saturating_sub(witnesses_among(self.members.len())), ..self }
     }
 
     fn count(&self, wanted: WitnessState, state: impl Fn(&PanelMember) -> WitnessState) -> usize {
@@ -79,7 +84,8 @@ impl WitnessPanel {
     /// A witness that went back together with the coordinators shows nothing. So unless the operator vouches that no disk is
     /// imaged, they must include two witnesses. A panel with none to spare then needs one more member.
     pub fn has_checked(&self, trusts_disks: bool, state: impl Fn(&PanelMember) -> WitnessState) -> bool {
-        let witnesses_heard_min = if trusts_disks { 1 } else { 2 }.max(1 + self.spare_witnesses);
+        let is_one_enough = trusts_disks && self.spare_witnesses == 0;
+        let witnesses_heard_min = if is_one_enough { 1 } else { 2 };
         let unheard = self.members.len() - self.count(WitnessState::Answered, &state);
         unheard + witnesses_heard_min <= self.witness_count() || self.count(WitnessState::Silent, &state) == 0
     }
@@ -95,6 +101,15 @@ pub struct WitnessPanels {
     pub current: WitnessPanel,
     /// It must witness every change too. Naming the current panel a second time relieves it.
     pub previous: WitnessPanel,
+}
+
+impl WitnessPanels {
+    /// An old image may hold an entry that names a panel and was never committed. The lost history then went on with the panel
+    /// before it, and with that one's counts. A panel is named a second time only once its first entry has been committed.
+    fn to_check(&self, unnamed: impl FnOnce() -> WitnessPanel) -> [WitnessPanel; 2] {
+        let before = if self.previous.members.is_empty() { unnamed() } else { self.previous.clone() };
+        [before, self.current.clone()]
+    }
 }
 
 impl Catalog {
@@ -113,6 +128,16 @@ impl Catalog {
         if self.has_named_witnesses() {
             return self.head.witness_panels.current.clone();
         }
+        self.unnamed_panel()
+    }
+
+    /// The panels that the check of the history must hear.
+    pub fn panels_to_check(&self) -> [WitnessPanel; 2] {
+        let previous = self.head.witness_panels.previous.clone();
+        WitnessPanels { current: self.witness_panel(), previous }.to_check(|| self.unnamed_panel())
+    }
+
+    fn unnamed_panel(&self) -> WitnessPanel {
         let (staying, draining): (Vec<_>, Vec<_>) =
             self.servers().partition(|(_, it)| it.mode != Mode::Draining);
         let size = staying.len().max(WITNESSES);
@@ -205,11 +230,28 @@ mod tests {
 
     #[test]
     fn a_check_that_trusts_no_disk_hears_two_witnesses_of_every_change() {
-        for (size, spare_witnesses) in (3..=WitnessPanel::SIZE_MAX as u32).map(|it| (it, 0)).chain([(9, 1)]) {
-            let panel = WitnessPanel { spare_witnesses, ..panel(size) };
+        let sizes = 3..=WitnessPanel::SIZE_MAX as u32;
+        for (size, count) in sizes.flat_map(|size| (2..=size / 2 + 1).map(move |count| (size, count))) {
+            let panel = panel(size).needing(count as usize);
             let quorums = Vec::from_iter((0..1 << size).filter(|it| panel.has_witnessed(states(*it, 0))));
             let checks = Vec::from_iter((0..1 << size).filter(|it| panel.has_checked(false, states(*it, 0))));
             let shared = checks.iter().flat_map(|heard| quorums.iter().map(move |saved| saved & heard));
+            assert_eq!(shared.map(u32::count_ones).min(), Some(2), "{size}");
+        }
+    }
+
+    /// The change was confirmed with the fewest witnesses, and the image has an uncommitted entry that asks for more.
+    #[test]
+    fn a_check_holds_to_the_old_counts_until_the_new_ones_are_known_to_be_committed() {
+        for size in 4..=WitnessPanel::SIZE_MAX as u32 {
+            let (old, new) = (panel(size), panel(size).needing(size as usize / 2 + 1));
+            let panels = WitnessPanels { previous: old.clone(), current: new };
+            let quorums = Vec::from_iter((0..1 << size).filter(|it| old.has_witnessed(states(*it, 0))));
+            let passes = |heard: &u32| {
+                panels.to_check(|| unreachable!()).iter().all(|it| it.has_checked(false, states(*heard, 0)))
+            };
+            let checks = (0..1 << size).filter(passes);
+            let shared = checks.flat_map(|heard| quorums.iter().map(move |saved| saved & heard));
             assert_eq!(shared.map(u32::count_ones).min(), Some(2), "{size}");
         }
     }

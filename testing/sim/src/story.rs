@@ -126,7 +126,8 @@ async fn await_every_server(cluster: &Cluster) {
     loop {
         let catalog = cluster.leaders_catalog();
         let panels = catalog.named_witness_panels();
-        let is_full = panels.current.members.len() == cluster.servers.len().min(WitnessPanel::SIZE_MAX);
+        let size_max = WitnessPanel::SIZE_MAX - usize::from(cluster.settings.racks == 4);
+        let is_full = panels.current.members.len() >= cluster.servers.len().min(size_max);
         if is_full && panels.previous == panels.current {
             return;
         }

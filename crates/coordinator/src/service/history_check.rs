@@ -92,8 +92,12 @@ impl HistoryCheck {
         disks.filter(|disk| self.state_of_disk(catalog, *disk) == WitnessState::Silent).collect()
     }
 
+    fn is_enough(&self, catalog: &Catalog, state: impl Fn(&PanelMember) -> WitnessState) -> bool {
+        catalog.panels_to_check().iter().all(|panel| panel.has_checked(self.trusts_disks, &state))
+    }
+
     fn has_heard_panel(&self, catalog: &Catalog) -> bool {
-        catalog.witness_panel().has_checked(self.trusts_disks, |member| self.state_of(catalog, member))
+        self.is_enough(catalog, |member| self.state_of(catalog, member))
     }
 
     /// Refuses if the check can't end without some server or disk that is missing.
@@ -111,17 +115,16 @@ impl HistoryCheck {
             }
             state => state,
         };
-        let may_end = catalog.witness_panel().has_checked(self.trusts_disks, at_best);
-        if may_end { Ok(()) } else { Err(self.refusal(catalog)) }
+        if self.is_enough(catalog, at_best) { Ok(()) } else { Err(self.refusal(catalog)) }
     }
 
     fn refusal(&self, catalog: &Catalog) -> Refusal {
-        let panel = catalog.witness_panel();
-        let awaited = panel.members.iter().flat_map(|member| self.silent_disks(catalog, member));
+        let members = catalog.panels_to_check().into_iter().flat_map(|panel| panel.members);
+        let awaited = BTreeSet::from_iter(members.flat_map(|member| self.silent_disks(catalog, &member)));
         Refusal::NotYet(format!(
             "too few chunkservers have been heard from since the coordinators restarted, so they can't tell whether they \
              have their newest data; {}",
-            describe_remedy(catalog, awaited, |addr| self.heard.lock().contains(addr))
+            describe_remedy(catalog, awaited.into_iter(), |addr| self.heard.lock().contains(addr))
         ))
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use protocol::Addr;
 use protocol::level::Added;
 
 use super::Leader;
@@ -11,6 +12,9 @@ use crate::servers::ServerRegistry;
 
 /// A cluster that is being set up mustn't come to depend on its first server alone. It has no records until it has this many.
 const PANEL_SIZE_MIN: usize = 3;
+/// The smallest panel that does without two members both for a change and for the check. Servers on the coordinators' machines
+/// are left off only if there are so many others.
+const APART_MIN: usize = 6;
 
 /// How well a server would do as a member, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,20 +25,31 @@ enum Fitness {
     Draining,
 }
 
-/// The best panel. It keeps each member of `current`, unless that has failed or is being drained, or a server in an emptier rack
-/// can take its place.
+struct Candidate<'a> {
+    fitness: Fitness,
+    /// One image of its machine would take back both a coordinator and a witness.
+    is_beside_coordinator: bool,
+    is_new: bool,
+    number: ServerNumber,
+    server: &'a Server,
+}
+
+fn staying_disks(catalog: &Catalog, server: &Server) -> Vec<DiskNumber> {
+    server.disks.iter().copied().filter(|disk| !catalog.is_draining(*disk)).collect()
+}
+
+/// The best panel. It keeps each member of `current`, unless that has failed, is being drained or shares a coordinator's
+/// machine, or a server in an emptier rack can take its place.
 pub(super) fn choose_panel(
     catalog: &Catalog,
     registry: &ServerRegistry,
+    coordinators: &[Addr],
     current: &WitnessPanel,
 ) -> WitnessPanel {
     let sitting = |number| current.members.iter().find(|member| member.server == number);
-    let staying = |server: &Server| {
-        Vec::from_iter(server.disks.iter().copied().filter(|disk| !catalog.is_draining(*disk)))
-    };
-    let mut servers = Vec::from_iter(registry.states().map(|(number, state)| {
-        let is_new = sitting(number).is_none();
-        let disks = staying(&state.server);
+    let candidates = Vec::from_iter(registry.states().map(|(number, state)| {
+        let (server, is_new) = (&state.server, sitting(number).is_none());
+        let disks = staying_disks(catalog, server);
         let works = disks.iter().any(|disk| registry.is_up(*disk));
         let may_work = state.last_heard.is_none() && !state.missing;
         let fitness = match disks[..] {
@@ -42,31 +57,74 @@ pub(super) fn choose_panel(
             _ if works || (may_work && !is_new) => Fitness::Fit,
             _ => Fitness::Failed,
         };
-        (fitness, is_new, number, &state.server)
+        let is_beside_coordinator = coordinators.iter().any(|it| it.host() == server.addr.host());
+        Candidate { fitness, is_beside_coordinator, is_new, number, server }
     }));
-    let fit_count = servers.iter().filter(|(fitness, ..)| *fitness == Fitness::Fit).count();
-    servers.retain(|&(fitness, is_new, ..)| {
-        fitness != Fitness::Draining || (!is_new && fit_count < PANEL_SIZE_MIN)
-    });
-    // Servers that joined one after another often share a machine or a power supply.
-    servers.sort_by_key(|&(fitness, is_new, number, _)| (fitness, is_new, number.0.reverse_bits()));
-    let mut taken_by_rack = BTreeMap::new();
-    let mut ranked = Vec::from_iter(servers.into_iter().map(|(fitness, is_new, number, server)| {
-        let nth_in_rack = *taken_by_rack.entry(&server.rack).and_modify(|nth| *nth += 1).or_insert(0);
-        ((fitness, nth_in_rack, is_new), number, server)
-    }));
-    ranked.sort_by_key(|(rank, ..)| *rank);
-    ranked.truncate(WitnessPanel::SIZE_MAX);
-    let members = ranked.iter().map(|&((fitness, ..), number, server)| {
-        let disks = if fitness == Fitness::Draining { server.disks.clone() } else { staying(server) };
+    let chosen = spread_over_racks(eligible(candidates, current));
+    let members = chosen.iter().map(|&Candidate { fitness, number, server, .. }| {
+        let disks =
+            if fitness == Fitness::Draining { server.disks.clone() } else { staying_disks(catalog, server) };
         PanelMember { server: number, disks: choose_disks(registry, &disks, sitting(number)) }
     });
-    let mut panel = WitnessPanel { members: members.collect(), spare_witnesses: 0 };
-    let racks = ranked.iter().map(|(.., server)| &*server.rack);
-    if fit_count > WitnessPanel::SIZE_MAX && left_without_two_racks(racks) > panel.witness_count() {
-        panel.spare_witnesses = 1;
+    let panel = WitnessPanel { members: members.collect(), spare_witnesses: 0 };
+    panel.needing(balanced_count(&rack_sizes(&chosen)))
+}
+
+/// A member that has failed leaves even if nobody can take its place, so that the next failure is judged by a smaller panel.
+/// But it stays while the others are too few to witness that, since it may be the first to return.
+fn eligible<'a>(mut candidates: Vec<Candidate<'a>>, current: &WitnessPanel) -> Vec<Candidate<'a>> {
+    let count = |test: fn(&Candidate) -> bool| candidates.iter().filter(|it| test(it)).count();
+    let is_short = count(|it| it.fitness == Fitness::Fit) < PANEL_SIZE_MIN;
+    let is_stuck = count(|it| !it.is_new && it.fitness != Fitness::Failed) < current.witness_count();
+    let lacks_members = count(|it| it.fitness == Fitness::Fit || !it.is_new) < PANEL_SIZE_MIN;
+    let can_be_apart = count(|it| it.fitness == Fitness::Fit && !it.is_beside_coordinator) >= APART_MIN;
+    candidates.retain(|it| match it.fitness {
+        Fitness::Fit => !(it.is_beside_coordinator && can_be_apart),
+        Fitness::Failed if it.is_new => lacks_members,
+        Fitness::Failed => is_short || is_stuck,
+        Fitness::Draining => is_short && !it.is_new,
+    });
+    candidates
+}
+
+fn spread_over_racks(mut candidates: Vec<Candidate>) -> Vec<Candidate> {
+    // Servers that joined one after another often share a machine or a power supply.
+    candidates
+        .sort_by_key(|it| (it.fitness, it.is_beside_coordinator, it.is_new, it.number.0.reverse_bits()));
+    let mut taken_by_rack = BTreeMap::new();
+    let mut ranked = Vec::from_iter(candidates.into_iter().map(|it| {
+        let server = it.server;
+        let nth_in_rack = *taken_by_rack.entry(&server.rack).and_modify(|nth| *nth += 1).or_insert(0);
+        ((it.fitness, nth_in_rack, it.is_new), it)
+    }));
+    ranked.sort_by_key(|(rank, _)| *rank);
+    let mut chosen = Vec::from_iter(ranked.into_iter().take(WitnessPanel::SIZE_MAX).map(|(_, it)| it));
+    // With a third member in one of four racks, no count lets the check do without any one rack, and changes without any two.
+    if rack_sizes(&chosen) == [3, 2, 2, 2] {
+        chosen.pop();
     }
-    panel
+    chosen
+}
+
+/// How many members each rack has, with the fullest first.
+fn rack_sizes(members: &[Candidate]) -> Vec<usize> {
+    let mut sizes = BTreeMap::new();
+    members.iter().for_each(|it| *sizes.entry(&it.server.rack).or_insert(0) += 1);
+    let mut sizes = Vec::from_iter(sizes.into_values());
+    sizes.sort_unstable_by(|one, other| other.cmp(one));
+    sizes
+}
+
+/// How many witnesses a change should need. Each is one that a change can't do without, and one more that the check can, so
+/// it is a majority. It is fewer where that lets appends go on without a rack, or a large cluster's without two.
+fn balanced_count(rack_sizes: &[usize]) -> usize {
+    let left_without = |racks| rack_sizes.iter().skip(racks).sum::<usize>();
+    if left_without(0) < PANEL_SIZE_MIN {
+        return 1;
+    }
+    let without_one = Some(left_without(1)).filter(|left| *left >= PANEL_SIZE_MIN);
+    let without_two = Some(left_without(2)).filter(|left| *left > PANEL_SIZE_MIN);
+    without_one.into_iter().chain(without_two).fold(left_without(0) / 2 + 1, usize::min)
 }
 
 /// Those of a server's disks that are known to work, so that no check waits for one that failed long ago.
@@ -84,15 +142,6 @@ fn choose_disks(
     chosen.into_iter().flatten().collect()
 }
 
-/// Given each member's rack, the fewest members that the loss of two racks can leave.
-fn left_without_two_racks<'a>(racks: impl Iterator<Item = &'a str>) -> usize {
-    let mut sizes = BTreeMap::new();
-    racks.for_each(|rack| *sizes.entry(rack).or_insert(0) += 1);
-    let mut sizes = Vec::from_iter(sizes.into_values());
-    sizes.sort_unstable();
-    sizes.iter().rev().skip(2).sum()
-}
-
 pub(super) fn is_missing(registry: &ServerRegistry, server: ServerNumber) -> bool {
     registry.state_of(server).is_none_or(|state| state.missing)
 }
@@ -101,7 +150,7 @@ pub(super) fn is_missing(registry: &ServerRegistry, server: ServerNumber) -> boo
 pub(super) fn describe_remedy(
     catalog: &Catalog,
     awaited: impl Iterator<Item = DiskNumber>,
-    is_running: impl Fn(&protocol::Addr) -> bool,
+    is_running: impl Fn(&Addr) -> bool,
 ) -> String {
     let (disks, servers): (Vec<_>, Vec<_>) =
         awaited.filter_map(|disk| catalog.holder(disk)).partition(|holder| is_running(&holder.addr));
@@ -125,14 +174,15 @@ impl Leader {
     pub(super) async fn keep_witness_panel(self: Arc<Self>) {
         loop {
             if self.require_checked_history().is_ok()
-                && self.next_panel().is_some()
+                && let Some(wanted) = self.next_panel()
+                && self.give_witnesses_news_before(&wanted).await
                 && self.await_witnesses().await.is_ok()
                 && let Some(panel) = self.next_panel()
                 && self.propose(Command::SetWitnessPanel(Added, panel)).await.is_ok()
             {
                 continue;
             }
-            if self.read(|it| it.named_witness_panels().current.members.len()) == WitnessPanel::SIZE_MAX {
+            if self.read(|it| it.named_witness_panels().current.members.len()) >= WitnessPanel::SIZE_MAX - 1 {
                 runtime::sleep(self.config.heartbeat_interval).await;
             } else {
                 let _ = runtime::timeout(
@@ -144,12 +194,45 @@ impl Leader {
         }
     }
 
+    /// Servers that die together are missed one by one. So before a panel shrinks, it must witness a new entry, which shows
+    /// that the rest are running.
+    async fn give_witnesses_news_before(self: &Arc<Self>, wanted: &WitnessPanel) -> bool {
+        let size = self.read(|catalog| catalog.named_witness_panels().current.members.len());
+        wanted.members.len() >= size
+            || (self.await_witnesses().await.is_ok() && self.propose(Command::AdvanceUptime).await.is_ok())
+    }
+
     fn next_panel(&self) -> Option<WitnessPanel> {
+        let coordinators = self.consensus.members();
         self.read(|catalog| {
             let named = catalog.named_witness_panels();
-            let best = choose_panel(catalog, &self.registry.read(), &named.current);
+            let best = choose_panel(catalog, &self.registry.read(), &coordinators, &named.current);
             let is_too_early = named.current.members.is_empty() && best.members.len() < PANEL_SIZE_MIN;
             (!is_too_early && (best != named.current || best != named.previous)).then_some(best)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::balanced_count;
+
+    #[test]
+    fn a_change_needs_a_majority_of_the_panel_unless_fewer_let_it_do_without_racks() {
+        let counts: [(&[usize], usize); 10] = [
+            (&[1, 1, 1], 2),
+            (&[4], 3),
+            (&[2, 1, 1], 3),
+            (&[2, 2, 1], 3),
+            (&[6], 4),
+            (&[2, 2, 2], 4),
+            (&[3, 3], 3),
+            (&[2, 2, 2, 2], 4),
+            (&[3, 3, 3], 5),
+            (&[2, 2, 2, 2, 1], 5),
+        ];
+        for (racks, count) in counts {
+            assert_eq!(balanced_count(racks), count, "{racks:?}");
+        }
     }
 }

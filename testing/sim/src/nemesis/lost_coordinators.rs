@@ -13,7 +13,7 @@ use crate::liveness::eventually;
 use crate::promises::one_history;
 use crate::{Cluster, Node, Stop, workload};
 
-/// How many servers a change needs at most, and the size of the panel that they come from.
+/// How many of the servers that saw a change may stay down, and the size of the panel that they come from.
 const WITNESSES: usize = 3;
 const PANEL_SIZE: usize = 9;
 /// How long a cluster that may have lost history is questioned. It is well past the time in which one elects and serves.
@@ -67,9 +67,9 @@ impl Cluster {
         let old =
             Vec::from_iter(self.some_of(members, old_count).into_iter().map(|node| (node.images(), node)));
         let confirmed = Vec::from_iter((0..random.between(1..=3)).map(|number| number.to_string()));
-        // A cluster that is larger than its panel may need a spare witness.
+        // A change needs at most a majority of the panel.
         let outsiders = self.servers.len().saturating_sub(PANEL_SIZE);
-        let enough = WITNESSES + outsiders + usize::from(outsiders > 0);
+        let enough = WITNESSES.max(self.servers.len().min(PANEL_SIZE) / 2 + 1) + outsiders;
         for name in &confirmed {
             let change = async || client.make_directory(&format!("{DIR}/{name}")).await;
             // While too few servers are up, another starts, but only if the leader won't confirm the change without it.

@@ -90,7 +90,7 @@ fn a_panel_that_has_shrunk_hides_no_change_from_the_old_one() {
 #[test]
 fn a_witness_at_a_new_address_is_heard_by_each_leader() {
     for level in [Level::OLDEST_RUNNING, Level::NEWEST] {
-        at_level(level, 5).tell(async |cluster, client| {
+        at_level(level, 4).tell(async |cluster, client| {
             cut_power(&cluster.coordinators);
             cut_power(&cluster.servers);
             cluster.start_at_new_address("moved", &cluster.servers[0]);
@@ -98,9 +98,9 @@ fn a_witness_at_a_new_address_is_heard_by_each_leader() {
             sleep(20 * SECOND).await;
             cut_power(&cluster.coordinators);
             restart(&cluster.coordinators);
-            restart(&cluster.servers[1..4]);
+            restart(&cluster.servers[1..3]);
             sleep(20 * SECOND).await;
-            client.make_directory("/new").await.expect("four of five have been heard");
+            client.make_directory("/new").await.expect("three of four have been heard");
         });
     }
 }
@@ -132,8 +132,8 @@ fn a_server_at_the_address_of_a_witness_does_not_answer_for_it() {
     at_level(Level::NEWEST, 10).tell(async |cluster, client| {
         let servers = members_first(cluster);
         let old = images_of(&cluster.coordinators);
-        cut_power(&servers[3..]);
-        lose_a_change(cluster, &old, &servers[..3], &servers[3..9]).await;
+        cut_power(&servers[5..]);
+        lose_a_change(cluster, &old, &servers[..5], &servers[5..9]).await;
         swap_disks(&servers[0], &servers[9]);
         servers[0].restart();
         expect_a_wait_for(&client, &servers[9]).await;
@@ -144,11 +144,11 @@ fn a_server_at_the_address_of_a_witness_does_not_answer_for_it() {
 fn a_server_at_the_address_of_a_member_does_not_witness_for_it() {
     at_level(Level::NEWEST, 10).tell(async |cluster, client| {
         let servers = members_first(cluster);
-        cut_power(&servers[2..]);
-        swap_disks(&servers[2], &servers[9]);
-        servers[2].restart();
+        cut_power(&servers[4..]);
+        swap_disks(&servers[4], &servers[9]);
+        servers[4].restart();
         sleep(5 * SECOND).await;
-        assert!(client.make_directory("/new").await.is_err(), "only two members' disks have it");
+        assert!(client.make_directory("/new").await.is_err(), "only four members' disks have it");
         servers[9].restart();
         client.make_directory("/new").await.unwrap();
     });
@@ -302,5 +302,33 @@ fn a_running_server_that_is_held_back_is_not_forgotten() {
             let _ = client.change(&forget).await;
         }
         client.make_directory("/new").await.unwrap();
+    });
+}
+
+#[test]
+fn servers_that_fail_one_after_another_leave_the_panel_and_stop_no_change() {
+    with_servers(8, 8).tell(async |cluster, client| {
+        for server in cluster.servers[2..].chunks(1) {
+            cut_power(server);
+            sleep(6 * SECOND).await;
+        }
+        client.make_directory("/new").await.unwrap();
+        assert_eq!(cluster.leaders_catalog().witness_panel().members.len(), 3);
+        restart(&cluster.servers[2..]);
+        sleep(5 * SECOND).await;
+        assert_eq!(cluster.leaders_catalog().witness_panel().members.len(), 8);
+    });
+}
+
+#[test]
+fn a_panel_whose_members_die_together_does_not_shrink() {
+    with_servers(7, 7).tell(async |cluster, _| {
+        let before = cluster.leaders_catalog().named_witness_panels().clone();
+        for server in cluster.servers.chunks(1) {
+            cut_power(server);
+            sleep(SECOND / 5).await;
+        }
+        sleep(10 * SECOND).await;
+        assert_eq!(*cluster.leaders_catalog().named_witness_panels(), before);
     });
 }

@@ -223,9 +223,8 @@ async fn lose_a_coordinator_and_a_rack(cluster: &Cluster, client: &Client) -> Ve
 
 #[test]
 fn a_power_cut_that_kills_a_coordinator_and_a_rack_needs_no_operator() {
-    let trusting = [(4, 4), (6, 3)].map(|(servers, racks)| with_servers(servers, racks).trusting_restarts());
-    for story in [with_servers(6, 6), with_servers(20, 5)].into_iter().chain(trusting) {
-        story.tell(async |cluster, client| {
+    for (servers, racks) in [(4, 4), (6, 6), (6, 3), (9, 3), (12, 4), (20, 5)] {
+        with_servers(servers, racks).tell(async |cluster, client| {
             lose_a_coordinator_and_a_rack(cluster, &client).await;
             append_one(&client).await;
         });
@@ -234,7 +233,7 @@ fn a_power_cut_that_kills_a_coordinator_and_a_rack_needs_no_operator() {
 
 #[test]
 fn a_small_cluster_that_restarts_without_a_rack_names_its_servers_and_goes_on_once_they_are_forgotten() {
-    for (servers, racks) in [(4, 4), (6, 3)] {
+    for (servers, racks) in [(5, 3), (6, 2)] {
         with_servers(servers, racks).tell(async |cluster, client| {
             let dead = lose_a_coordinator_and_a_rack(cluster, &client).await;
             expect_it_waited(client.stat(PATH).await);
@@ -299,8 +298,8 @@ async fn is_change_confirmed(client: &Client) -> bool {
 }
 
 #[test]
-fn a_change_is_confirmed_only_by_three_witnesses_or_by_two_of_four_servers() {
-    for (servers, needed) in [(4, 2), (6, 3)] {
+fn a_change_is_confirmed_only_by_a_majority_of_the_panel() {
+    for (servers, needed) in [(3, 2), (4, 3), (6, 4)] {
         with_servers(servers, 3).tell(async move |cluster, client| {
             sleep(3 * SECOND).await;
             cut_power(&cluster.servers);
