@@ -14,7 +14,7 @@ use crate::servers::ServerRegistry;
 const PANEL_SIZE_MIN: usize = 3;
 /// The smallest panel that does without two members both for a change and for the check. Servers on the coordinators' machines
 /// are left off only if there are so many others.
-const APART_MIN: usize = 6;
+const APART_MIN: usize = 7;
 
 /// How well a server would do as a member, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -124,7 +124,13 @@ fn balanced_count(rack_sizes: &[usize]) -> usize {
     }
     let without_one = Some(left_without(1)).filter(|left| *left >= PANEL_SIZE_MIN);
     let without_two = Some(left_without(2)).filter(|left| *left > PANEL_SIZE_MIN);
-    without_one.into_iter().chain(without_two).fold(left_without(0) / 2 + 1, usize::min)
+    // This binds only a panel of six. A fourth witness would let its check do without two members, but would stop appends
+    // when a lease's three servers die together (journal/a-balanced-panel.md).
+    let without_a_lease = Some(left_without(0) - 3).filter(|left| *left >= PANEL_SIZE_MIN);
+    [without_one, without_two, without_a_lease]
+        .into_iter()
+        .flatten()
+        .fold(left_without(0) / 2 + 1, usize::min)
 }
 
 /// Those of a server's disks that are known to work, so that no check waits for one that failed long ago.
@@ -224,9 +230,9 @@ mod tests {
             (&[4], 3),
             (&[2, 1, 1], 3),
             (&[2, 2, 1], 3),
-            (&[6], 4),
-            (&[2, 2, 2], 4),
-            (&[3, 3], 3),
+            (&[6], 3),
+            (&[2, 2, 2], 3),
+            (&[3, 2, 2], 4),
             (&[2, 2, 2, 2], 4),
             (&[3, 3, 3], 5),
             (&[2, 2, 2, 2, 1], 5),

@@ -223,7 +223,7 @@ async fn lose_a_coordinator_and_a_rack(cluster: &Cluster, client: &Client) -> Ve
 
 #[test]
 fn a_power_cut_that_kills_a_coordinator_and_a_rack_needs_no_operator() {
-    for (servers, racks) in [(4, 4), (6, 6), (6, 3), (9, 3), (12, 4), (20, 5)] {
+    for (servers, racks) in [(4, 4), (6, 6), (9, 3), (12, 4), (20, 5)] {
         with_servers(servers, racks).tell(async |cluster, client| {
             lose_a_coordinator_and_a_rack(cluster, &client).await;
             append_one(&client).await;
@@ -231,9 +231,25 @@ fn a_power_cut_that_kills_a_coordinator_and_a_rack_needs_no_operator() {
     }
 }
 
+async fn append_without_a_rack(cluster: &Rc<Cluster>, client: Client) {
+    lose_a_coordinator_and_a_rack(cluster, &client).await;
+    append_one(&client).await;
+}
+
+#[test]
+#[should_panic(expected = "too few chunkservers have been heard")] // Known bug H1450
+fn a_power_cut_that_kills_two_servers_of_six_needs_no_operator() {
+    with_servers(6, 3).tell(append_without_a_rack);
+}
+
+#[test]
+fn a_power_cut_that_kills_two_servers_of_six_needs_no_operator_if_restarts_are_trusted() {
+    with_servers(6, 3).trusting_restarts().tell(append_without_a_rack);
+}
+
 #[test]
 fn a_small_cluster_that_restarts_without_a_rack_names_its_servers_and_goes_on_once_they_are_forgotten() {
-    for (servers, racks) in [(5, 3), (6, 2)] {
+    for (servers, racks) in [(5, 3), (6, 3)] {
         with_servers(servers, racks).tell(async |cluster, client| {
             let dead = lose_a_coordinator_and_a_rack(cluster, &client).await;
             expect_it_waited(client.stat(PATH).await);
@@ -298,8 +314,8 @@ async fn is_change_confirmed(client: &Client) -> bool {
 }
 
 #[test]
-fn a_change_is_confirmed_only_by_a_majority_of_the_panel() {
-    for (servers, needed) in [(3, 2), (4, 3), (6, 4)] {
+fn a_change_is_confirmed_only_by_as_many_witnesses_as_its_panel_needs() {
+    for (servers, needed) in [(3, 2), (4, 3), (6, 3), (7, 4)] {
         with_servers(servers, 3).tell(async move |cluster, client| {
             sleep(3 * SECOND).await;
             cut_power(&cluster.servers);

@@ -5,12 +5,18 @@ use std::rc::Rc;
 use client::Client;
 use protocol::messages::housekeeping::{Forget, GetRepairInfo};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Node, Settings, Stop, printed_forgets};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story, printed_forgets};
 
 use super::final_seals::expect_late_records;
 use super::old_images::{Imaged, KNOWN_AGE, append_after_images};
 use super::story::*;
 use super::zeroed_logs::expect_no_hidden_loss;
+
+/// Restarted coordinators go on with two servers unheard only if their panel has a witness to spare (S19).
+fn large() -> Story {
+    Story::on(Settings { disks_by_server: vec![1; 12], racks: 4, ..Settings::plain(CHUNK_BYTES) })
+        .damaging_disks()
+}
 
 fn cut_the_sites_power(cluster: &Cluster, dead: &[Rc<Node>], damage: impl FnOnce()) {
     dead.iter().for_each(|server| server.stop(Stop::PowerCut));
@@ -57,7 +63,7 @@ fn the_third_disk_has_fifteen_seconds_from_when_the_other_two_are_back() {
 #[test]
 fn one_restarted_disk_waits_beside_a_silent_one_and_another_that_is_silent_or_wiped() {
     for dead in [1..3, 2..3] {
-        usual().tell_twins(async move |cluster, client| {
+        large().tell_twins(async move |cluster, client| {
             let Imaged { servers, images, .. } =
                 append_after_images(cluster, &client, Default::default()).await;
             cut_the_sites_power(cluster, &servers[dead.clone()], || {
@@ -74,7 +80,7 @@ fn one_restarted_disk_waits_beside_a_silent_one_and_another_that_is_silent_or_wi
 
 #[test]
 fn a_known_old_image_is_not_one_of_the_two() {
-    usual().tell_twins(async |cluster, client| {
+    large().tell_twins(async |cluster, client| {
         let Imaged { servers, images, .. } = append_after_images(cluster, &client, KNOWN_AGE).await;
         cut_the_sites_power(cluster, &servers[2..], || servers[0].restore(&images[0]));
         sleep(120 * SECOND).await;
@@ -127,7 +133,7 @@ fn the_records_that_two_images_lack_raise_the_alarm_when_the_third_disk_returns(
 
 #[test]
 fn two_images_from_the_last_moment_give_their_records_and_an_error_while_the_third_disk_is_away() {
-    usual().tell(async |cluster, client| {
+    large().tell(async |cluster, client| {
         let Imaged { servers, images, .. } = append_after_images(cluster, &client, Default::default()).await;
         let bystander = cluster.servers.iter().find(|it| servers.iter().all(|own| own.addr != it.addr));
         cut_the_sites_power(cluster, &[servers[2].clone(), bystander.unwrap().clone()], || {
