@@ -26,6 +26,8 @@ pub struct DiskSeal {
     end: Since<1, Option<SealEnd>>,
     /// How far beyond its end a late disk's frames have been found to go.
     pub found_until: Since<3, Offset>,
+    /// Of the disks that weren't destroyed, only one denied the next frame.
+    has_lone_denial: Since<4, bool>,
 }
 
 /// Where a lease's next frame would be, with what it takes to add that frame.
@@ -118,6 +120,7 @@ impl Catalog {
         let end = end.filter(|_| self.has(Feature::Amendments));
         let chunk_size = self.chunk_size();
         let found_until = self.disk_seal(lease).map(|seal| seal.found_until).unwrap_or_default();
+        let has_lone_denial = self.disk_seal(lease).map(|seal| seal.has_lone_denial).unwrap_or_default();
         let file = self.file_mut(lease.file);
         let seals = &mut file.disk_seals;
         seals.retain(|seal| seal.lease != lease.version || seal.end.is_none());
@@ -133,7 +136,27 @@ impl Catalog {
             witnesses: witnesses as u8,
             end: Since(end),
             found_until,
+            has_lone_denial,
         });
+    }
+
+    /// Marks the seal that has just been noted.
+    pub(super) fn note_lone_denial(&mut self, lease: LeaseId) {
+        let seal = self.file_mut(lease.file).disk_seals.last_mut().expect("a seal has been noted");
+        assert_eq!(seal.lease, lease.version);
+        *seal.has_lone_denial = true;
+    }
+
+    /// The untrimmed ends of seals that at most one disk vouches for. Each is short if that disk was an image from its last seconds.
+    pub fn ends_on_one_denial(&self) -> impl Iterator<Item = (FileId, Offset)> {
+        let files = self.namespace.nodes().filter_map(|(id, _)| Some((id, self.file(id)?)));
+        files.flat_map(move |(id, file)| {
+            let seals = file.disk_seals.iter().filter(|seal| seal.witnesses <= 1 || *seal.has_lone_denial);
+            let ends = seals
+                .filter_map(|seal| *seal.end)
+                .map(|end| self.chunk_size().end_of(end.index, &end.digest));
+            ends.filter(move |end| file.start <= *end && self.live_file(id).is_ok()).map(move |end| (id, end))
+        })
     }
 
     pub(super) fn note_late_frames(&mut self, lease: LeaseId, until: Offset) {

@@ -304,6 +304,9 @@ impl Catalog {
             let primary = self.has(Feature::ShortSeals).then_some(primary);
             let end = SealEnd::new(from, limit, grant.disks, primary).after(from, &chunks);
             self.note_disk_seal(id, witnesses, Some(end));
+            if *decision.has_lone_denial {
+                self.note_lone_denial(id);
+            }
             self.note_cut_batches(id.file, decision.end..self.chunk_size().start_of(limit));
         }
         if *decision.lacks_a_disk {

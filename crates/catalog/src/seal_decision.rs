@@ -17,6 +17,8 @@ pub struct SealDecision {
     pub lacks_a_disk: protocol::level::Hint<1, bool>,
     /// The fenced primary itself gave `commit`, so nothing beyond that was acknowledged (S13).
     pub is_commit_final: protocol::level::Hint<2, bool>,
+    /// One disk's denial ended the last chunk, beside a disk that answered and may have lost the next frame (S10).
+    pub has_lone_denial: protocol::level::Hint<4, bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -80,6 +80,8 @@ pub async fn remove(disk: Arc<Disk>, handle: Handle, removal: Removal) -> Result
 }
 
 /// Copies a replica to quarantine for good if it has a frame after `sealed`, even a bad one that nobody has given up on.
+///
+/// A bad frame with nothing after it is only cut off. It has no record to save, and wouldn't have held up the seal (S10).
 pub async fn preserve_if_longer(
     disk: Arc<Disk>,
     handle: Handle,
@@ -94,6 +96,18 @@ pub async fn preserve_if_longer(
     match examine_rest(&disk, handle, sealed, u32::MAX).await {
         Ok(verified) if verified == sealed => return Ok(()),
         Err(StoreError::Lost { frame, .. }) if frame.is_given_up => return Ok(()),
+        Err(StoreError::Lost { frame, position, .. }) => {
+            let is_last = match (frame.until, frame_key) {
+                (Some(until), _) => until >= length,
+                (None, Some(key)) => {
+                    matches!(lost_frames::find_next_frame(&disk, handle, position, key).await, Ok(None))
+                }
+                (None, None) => false,
+            };
+            if is_last && !lost_frames::was_whole(&disk, handle) {
+                return Ok(());
+            }
+        }
         Ok(_) | Err(_) => {}
     }
     runtime::cover("a replica has more than a seal from disks alone");

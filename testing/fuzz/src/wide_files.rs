@@ -77,6 +77,7 @@ impl LeaseStep {
                     keeps_range: false,
                     lacks_a_disk: false.into(),
                     is_commit_final: false.into(),
+                    has_lone_denial: false.into(),
                 };
                 Command::Seal { lease, decision, next }
             }

@@ -10,6 +10,7 @@
 
 pub mod absences;
 pub mod consumers;
+pub mod damaged_ends;
 pub mod keepers;
 pub mod late_disk;
 mod log;

@@ -25,7 +25,7 @@ mod width_limits;
 use std::time::Duration;
 
 use protocol::messages::chunkserver_control::{Fence, FenceReply};
-use protocol::{Addr, ChunkDigest, FileId, Incarnation, LeaseId};
+use protocol::{Addr, FileId, Incarnation, LeaseId};
 use runtime::Instant;
 
 pub use self::failover_queue::Waiter;
@@ -127,7 +127,7 @@ pub enum Event {
         reply: Option<FenceReply>,
     },
     /// `None` while the result can't be known.
-    Merged(Option<Vec<ChunkDigest>>),
+    Merged(Option<seal::Merged>),
     Refused,
     DecisionRefused,
 }

@@ -39,6 +39,14 @@ impl ReplicaReport {
     }
 }
 
+/// What a lease's disks hold between them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Merged {
+    pub chunks: Vec<ChunkDigest>,
+    /// Only one disk denies the next frame, and another that answered may have lost it.
+    pub has_lone_denial: bool,
+}
+
 /// Everything that the seal is decided from.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SealInput {
@@ -79,6 +87,7 @@ pub fn choose_end(input: &SealInput) -> Option<SealDecision> {
         lacks_a_disk: (keeps_range && input.sources_heard().filter(|it| *it != Source::Copy).count() < 3)
             .into(),
         is_commit_final: reports[0].live().is_some().into(),
+        has_lone_denial: false.into(),
     })
 }
 
@@ -93,6 +102,7 @@ pub fn choose_empty_end(input: &SealInput) -> Option<SealDecision> {
         keeps_range: true,
         lacks_a_disk: false.into(),
         is_commit_final: false.into(),
+        has_lone_denial: false.into(),
     })
 }
 

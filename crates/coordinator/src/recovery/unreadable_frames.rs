@@ -16,6 +16,14 @@ pub struct UnreadableFrames {
     awaited: BTreeMap<Handle, Awaited>,
     /// The late disks that can't read what they have after a seal, which would be reopened for it (S11).
     late: BTreeMap<(Handle, DiskNumber), Awaited>,
+    /// The rotten frames that follow an awaited one in its chunk, by their positions.
+    later: BTreeMap<Handle, BTreeMap<u32, LaterFrame>>,
+}
+
+struct LaterFrame {
+    disk: DiskNumber,
+    /// An operator's giving up on it. That has to wait for the walk, since the loss is recorded with the digest of what precedes it.
+    agreement: Option<GiveUp>,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -74,6 +82,46 @@ impl UnreadableFrames {
         self.late.insert((handle, disk), awaited);
     }
 
+    pub fn note_later(&mut self, handle: Handle, found: Vec<(u32, DiskNumber)>) {
+        let frames = self.later.entry(handle).or_default();
+        frames.retain(|_, frame| frame.agreement.is_some());
+        for (position, disk) in found {
+            frames.entry(position).or_insert(LaterFrame { disk, agreement: None });
+        }
+        if frames.is_empty() {
+            self.later.remove(&handle);
+        }
+    }
+
+    pub fn awaited_prefix(&self, handle: Handle) -> Option<ChunkDigest> {
+        self.awaited.get(&handle).map(|it| it.prefix)
+    }
+
+    /// Keeps an operator's giving up on a frame that the walk has yet to reach.
+    pub fn agree_to_later(&mut self, catalog: &Catalog, request: &GiveUp) -> Result<(), Objection> {
+        let mut frames = self.later.get_mut(&request.handle).into_iter().flatten();
+        let named = frames.find_map(|(position, later)| {
+            let frame = describe_later(catalog, request.handle, *position, later.disk)?;
+            ((frame.disk, frame.offset) == (request.disk, request.offset)).then_some((frame, later))
+        });
+        let (frame, later) = named.ok_or(Objection::NotAwaited)?;
+        if frame.is_committed && !request.even_if_acknowledged {
+            return Err(Objection::Acknowledged(frame));
+        }
+        later.agreement = Some(request.clone());
+        Ok(())
+    }
+
+    pub fn take_agreement(&mut self, handle: Handle, position: u32) -> Option<GiveUp> {
+        self.later.get_mut(&handle)?.remove(&position)?.agreement
+    }
+
+    fn list_later(&self, catalog: &Catalog, handle: Handle, awaited: &Awaited) -> Vec<UnreadableFrame> {
+        let frames = self.later.get(&handle).into_iter().flat_map(|it| it.range(awaited.prefix.length + 1..));
+        let undecided = frames.filter(|(_, frame)| frame.agreement.is_none());
+        undecided.filter_map(|(position, it)| describe_later(catalog, handle, *position, it.disk)).collect()
+    }
+
     pub fn forget_late(&mut self, lease: LeaseId, disk: DiskNumber) {
         self.late.retain(|(handle, late), _| (handle.lease, *late) != (lease, disk));
     }
@@ -120,10 +168,12 @@ impl UnreadableFrames {
     /// Also forgets the chunks that have since been sealed or trimmed.
     pub fn list(&mut self, catalog: &Catalog) -> Vec<UnreadableFrame> {
         self.awaited.retain(|handle, awaited| catalog.is_committed_after(*handle, &awaited.prefix).is_some());
-        let frames = self.awaited.iter().flat_map(|(handle, awaited)| {
-            awaited.disks.iter().filter_map(|disk| describe(catalog, *handle, awaited, *disk))
-        });
         self.late.retain(|(handle, _), awaited| is_end_of_seal(catalog, *handle, awaited.prefix));
+        self.later.retain(|handle, _| catalog.lease(handle.lease).is_some());
+        let frames = self.awaited.iter().flat_map(|(handle, awaited)| {
+            let first = awaited.disks.iter().filter_map(|disk| describe(catalog, *handle, awaited, *disk));
+            first.chain(self.list_later(catalog, *handle, awaited))
+        });
         let late = self.late.iter().filter(|((handle, _), _)| !self.awaited.contains_key(handle));
         let late = late.filter_map(|((handle, disk), awaited)| describe(catalog, *handle, awaited, *disk));
         frames.chain(late).take(LISTED_MAX).collect()
@@ -153,6 +203,17 @@ impl UnreadableFrames {
 
 fn is_end_of_seal(catalog: &Catalog, handle: Handle, prefix: ChunkDigest) -> bool {
     catalog.reopenable_end(handle.lease).is_some_and(|end| (end.index, end.digest) == (handle.index, prefix))
+}
+
+fn describe_later(
+    catalog: &Catalog,
+    handle: Handle,
+    position: u32,
+    disk: DiskNumber,
+) -> Option<UnreadableFrame> {
+    let prefix = ChunkDigest { length: position, ..ChunkDigest::default() };
+    let awaited = Awaited { prefix, disks: vec![disk], cause: Cause::Rot, silent_copies: Vec::new() };
+    describe(catalog, handle, &awaited, disk)
 }
 
 fn describe(

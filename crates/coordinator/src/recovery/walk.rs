@@ -119,10 +119,43 @@ pub fn extend(prefix: ChunkDigest, answers: &[Continuation]) -> Option<ChunkDige
 /// What a replica counts as if its log is erased after `prefix`. `own` are the answers of the lease's own disks.
 ///
 /// An acknowledged frame was on all three, so this replica needn't be waited for if both others deny that frame: they can be
-/// wrong only after three losses. One denial isn't enough, since it may be from an old image.
+/// wrong only after three losses. With one denial, [`count_denials_beside_damage`] decides.
 pub fn judge_erased(prefix: ChunkDigest, own: impl Iterator<Item = Continuation>) -> Continuation {
     let ends = Continuation::Verified(prefix);
     if own.filter(|answer| *answer == ends).count() == 2 { ends } else { Continuation::Unknown }
+}
+
+/// How many of a lease's disks deny the frame after `prefix`, if that is enough for the chunk to end there though others are damaged.
+/// `destroyed` is how many of its disks are known to be gone, and so gave no answer.
+///
+/// Each of the three must deny the frame or have lost it for good, and one denial must be from a disk that isn't known for an old
+/// image. An acknowledged frame was on all three, so this is wrong only if all three are harmed. A disk that is unreadable or
+/// late may be unharmed, so it never counts.
+pub fn count_denials_beside_damage(
+    prefix: ChunkDigest,
+    answers: &[Answer],
+    destroyed: usize,
+) -> Option<usize> {
+    let denies = |answer: &Answer| answer.reply == Reply::Given(Rest::Verified(prefix));
+    let is_damaged_for_good = |answer: &Answer| match answer.reply {
+        Reply::Given(Rest::Erased) => true,
+        // An operator's mark has a loss on record, which takes a void.
+        Reply::Given(Rest::Lost(frame)) => !frame.is_given_up,
+        Reply::Given(Rest::Verified(_)) | Reply::Unreadable | Reply::Silent => false,
+    };
+    let all_count = answers.iter().all(|it| denies(it) || (it.is_own && is_damaged_for_good(it)))
+        && answers.iter().filter(|it| it.is_own).count() + destroyed == 3;
+    let denials = answers.iter().filter(|it| it.source == Source::Own && denies(it)).count();
+    (all_count && denials > 0).then_some(denials)
+}
+
+/// The first place where any replica may have a frame again, after one that none can give.
+pub fn end_of_damage(answers: &[Answer]) -> Option<u32> {
+    let until = |answer: &Answer| match answer.reply {
+        Reply::Given(Rest::Lost(frame)) => frame.until,
+        _ => None,
+    };
+    answers.iter().filter_map(until).min()
 }
 
 /// Frames that no replica has, and that an operator has given up on.

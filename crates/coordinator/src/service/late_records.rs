@@ -1,4 +1,4 @@
-//! The alarms for records that a seal from disks alone lacks (S11).
+//! The alarms for records that a seal from disks alone lacks, and the notices for those that it may lack (S10, S11).
 
 use std::ops::Range;
 
@@ -39,6 +39,17 @@ impl Alarms {
         self.outages.extend(describe_first_few(alarming.into_iter(), describe, what));
         self.notices.extend(describe_first_few(removed.into_iter(), describe, what));
     }
+}
+
+pub(super) fn notices_of_lone_denials(catalog: &Catalog) -> Vec<String> {
+    let describe = |(file, end)| {
+        format!(
+            "{} was sealed at offset {end} on the word of one disk, since the lease's other disks were destroyed or damaged; \
+             nothing is missing unless that disk had gone back to an image from its last seconds; a trim past that offset clears this notice",
+            catalog.describe_file(file)
+        )
+    };
+    describe_first_few(catalog.ends_on_one_denial(), describe, "seals that rest on one disk")
 }
 
 fn describe_late(catalog: &Catalog, Holder { addr, disk }: &Holder, late: &LateReplica) -> String {

@@ -43,6 +43,7 @@ impl Leader {
             self.proposals_under_way.closed().await;
         }
         let quota_notices = super::byte_quotas::notices(&self.read(Catalog::clone));
+        let seal_notices = super::late_records::notices_of_lone_denials(&self.read(Catalog::clone));
         let (catalog, registry) = self.catalog_and_registry();
         let leases = catalog.lease_counts();
         let Alarms { outages, mut warnings, notices } =
@@ -89,7 +90,7 @@ impl Leader {
             lease_move_count: catalog.lease_move_count(),
             balance: self.balancer.totals(),
             degraded,
-            notices: [notices, quota_notices, self.held_trims.notices(&catalog, crate::catalog::ROOT)]
+            notices: [notices, quota_notices, seal_notices, self.held_trims.notices(&catalog, crate::catalog::ROOT)]
                 .concat(),
             coordinators: members.len(),
             coordinators_up: members.iter().filter(|member| member.condition == Condition::Up).count(),

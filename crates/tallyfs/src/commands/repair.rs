@@ -130,14 +130,17 @@ async fn give_up(
     let frames = client.call(&GetRepairInfo).await?.unreadable_frames;
     let (mut warning, mut requests) = (String::new(), Vec::new());
     for &handle in chunks {
-        let frame = frames.iter().find(|frame| (frame.handle, frame.disk) == (handle, disk)).ok_or_else(|| {
+        let mut named = frames.iter().filter(|frame| (frame.handle, frame.disk) == (handle, disk)).peekable();
+        named.peek().ok_or_else(|| {
             Exit::Failed.because(format!(
                 "no seal is waiting for an unreadable frame of chunk {handle} on disk {disk}; see `repair status`"
             ))
         })?;
-        let known = if frame.is_committed { ", and was acknowledged" } else { "" };
-        warning += &format!("{}{known}.\n", show_frame(frame));
-        requests.push(GiveUp { even_if_acknowledged, ..frame.give_up() });
+        for frame in named {
+            let known = if frame.is_committed { ", and was acknowledged" } else { "" };
+            warning += &format!("{}{known}.\n", show_frame(frame));
+            requests.push(GiveUp { even_if_acknowledged, ..frame.give_up() });
+        }
     }
     warning += "Unless another disk can still read such a frame, its record is given up for good. It may have been \
                 acknowledged. The records after it are kept. Readers stop at the gap unless they allow gaps, and if its \
@@ -150,7 +153,9 @@ async fn give_up(
         } else {
             given_up?
         }
-        say!("The seal of chunk {} no longer waits for disk {disk}.", request.handle);
+        if requests.get(index + 1).is_none_or(|next| next.handle != request.handle) {
+            say!("The seal of chunk {} no longer waits for disk {disk}.", request.handle);
+        }
     }
     Ok(())
 }

@@ -135,6 +135,7 @@ impl Log {
                 keeps_range: false,
                 lacks_a_disk: false.into(),
                 is_commit_final: false.into(),
+                has_lone_denial: false.into(),
             };
             match name {
                 "/a/b" => log.apply(Command::Seal { lease, decision, next: Vec::new() }),
@@ -368,6 +369,7 @@ pub fn known_in(catalog: &Catalog) -> KnownValues {
                 keeps_range: false,
                 lacks_a_disk: false.into(),
                 is_commit_final: false.into(),
+                has_lone_denial: false.into(),
             }]);
             known.add([Progress { lease, commit: end, first, chunks, marks: None.into() }]);
         }

@@ -2,6 +2,7 @@
 
 mod absences;
 mod consumers;
+mod damaged_ends;
 mod explore;
 mod keepers;
 mod late_disk;

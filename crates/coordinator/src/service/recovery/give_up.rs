@@ -17,6 +17,10 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
     let GiveUp { handle, disk, .. } = request;
     let judged =
         leader.read(|catalog| leader.repair.unreadable_frames.lock().judge_giving_up(catalog, &request));
+    if matches!(judged, Err(Objection::NotAwaited)) {
+        let agreed = leader.read(|it| leader.repair.unreadable_frames.lock().agree_to_later(it, &request));
+        return agreed.map_err(|it| refusal(&request, it));
+    }
     let Expendable { frame, disk: number, prefix, is_late } = judged.map_err(|it| refusal(&request, it))?;
     // The loss has to be noted before the disk acts, and noting it renumbers records. So the disk must be able to act.
     let log_position = leader.read(|catalog| catalog.log_position());

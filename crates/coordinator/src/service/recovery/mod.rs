@@ -1,5 +1,6 @@
 //! The async side of sealing from disks. It asks the disks, and [`crate::recovery`] decides what their answers come to.
 
+mod damaged_ends;
 mod examine;
 mod give_up;
 mod join;

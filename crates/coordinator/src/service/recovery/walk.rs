@@ -1,5 +1,6 @@
 //! Finding how much of a chunk its replicas hold between them, when each is rotten or unreadable somewhere (S10, S13).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -8,9 +9,10 @@ use protocol::messages::chunkserver_control::{ExamineRest, FillHole, Leg, Rest};
 use protocol::{ChunkDigest, DiskId, Handle, LeaseId, Refusal};
 use rpc::CallError;
 
+use super::damaged_ends::{end_beside_damage, pass_or_name_lost_frames};
 use super::examine::examine_strays;
 use crate::catalog::{Catalog, DiskNumber};
-use crate::lease::seal::SealInput;
+use crate::lease::seal::{Merged, SealInput};
 use crate::recovery::unreadable_frames::{Awaited, Cause};
 use crate::recovery::walk::{self, Answer, Hole, Obstacle, Reply, Step};
 use crate::repair::long_calls;
@@ -23,16 +25,29 @@ const EXAMINE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each of a lease's open chunks, as far as `disks` and any that a lost history moved it to hold it between them. `None`
 /// while that can't be known.
 pub async fn merge_chunks(
-    leader: &Leader,
+    leader: &Arc<Leader>,
     lease: LeaseId,
     mut input: SealInput,
     disks: &[DiskNumber],
-) -> Option<Vec<ChunkDigest>> {
+) -> Option<Merged> {
+    let mut has_lone_denial = false;
     while input.merged.last().is_none_or(|chunk| chunk.padded) {
         let nth = input.merged.len();
         let handle = lease.handle(input.index(nth));
         let merged = match find_prefix(leader, handle, input.longest_of(nth), disks).await {
-            Some((Some(prefix), disks)) => combined_prefix(leader, handle, &disks, prefix, u32::MAX).await,
+            Some((Some(prefix), disks)) => {
+                let mut merged = combined_prefix(leader, handle, &disks, prefix, u32::MAX).await;
+                if merged.is_none()
+                    && let Some(end) = end_beside_damage(leader, handle, &disks).await
+                {
+                    merged = Some(end.prefix);
+                    has_lone_denial = end.denials == 1;
+                }
+                if merged.is_none() {
+                    pass_or_name_lost_frames(leader, handle, &disks).await;
+                }
+                merged
+            }
             Some((None, _)) => break,
             None => None,
         };
@@ -50,7 +65,7 @@ pub async fn merge_chunks(
     let whole = input.merged.iter().take_while(|chunk| chunk.padded).count();
     let handle = lease.handle(input.index(whole));
     let end = input.merged.get(whole).copied().unwrap_or_default();
-    is_end_credible(leader, handle, end, disks).then_some(input.merged)
+    is_end_credible(leader, handle, end, disks).then_some(Merged { chunks: input.merged, has_lone_denial })
 }
 
 /// Whether a chunk may end after `prefix`, since none of `disks` has more. If not, that is noted for the alarm.
@@ -72,8 +87,8 @@ async fn find_prefix(
 }
 
 /// If the first chunk that isn't merged waits for an operator, notes what the later ones will wait for too, so that the alarm
-/// shows all the harm at once. It changes no replica. What it can't confirm of an earlier round's notes is forgotten.
-async fn note_later_frames(leader: &Leader, lease: LeaseId, input: &SealInput, disks: &[DiskNumber]) {
+/// shows all the harm at once. It changes only replicas that an operator has given up on. What it can't confirm of an earlier round's notes is forgotten.
+async fn note_later_frames(leader: &Arc<Leader>, lease: LeaseId, input: &SealInput, disks: &[DiskNumber]) {
     let (frames, handle) = (&leader.repair.unreadable_frames, |nth| lease.handle(input.index(nth)));
     let mut nth = input.merged.len();
     let mut may_go_on = frames.lock().is_awaited(handle(nth));
@@ -84,7 +99,10 @@ async fn note_later_frames(leader: &Leader, lease: LeaseId, input: &SealInput, d
     {
         may_go_on = match follow_good_frames(leader, handle(nth), &disks, prefix, u32::MAX).await {
             Ok(walk) => walk.prefix.padded || walk.hole.is_some(),
-            Err(_) => frames.lock().is_awaited(handle(nth)),
+            Err(_) => {
+                pass_or_name_lost_frames(leader, handle(nth), &disks).await;
+                frames.lock().is_awaited(handle(nth))
+            }
         };
         nth += 1;
     }
@@ -188,16 +206,16 @@ fn is_any_away(leader: &Leader, handle: Handle, asked: &[DiskNumber]) -> bool {
 
 /// What a lease's copies say of the next frame.
 #[derive(Default)]
-struct Copies {
+pub(super) struct Copies {
     /// A copy that has it, and how far that copy's good frames go.
-    longer: Option<(DiskNumber, ChunkDigest)>,
+    pub longer: Option<(DiskNumber, ChunkDigest)>,
     /// The copies that are down, or that failed to answer though they are up.
-    silent_copies: Vec<DiskNumber>,
+    pub silent_copies: Vec<DiskNumber>,
 }
 
 /// How far a copy of the lease, other than those `asked`, carries `prefix`, if any does. Only a copy's good frames count, so
 /// it never says where the chunk ends, and never holds up a seal (S12).
-async fn extend_from_copies(
+pub(super) async fn extend_from_copies(
     leader: &Leader,
     handle: Handle,
     asked: &[DiskNumber],
@@ -222,7 +240,7 @@ async fn extend_from_copies(
 }
 
 /// Each disk's answer. A slow disk is waited for, unless another has frames after `prefix`.
-async fn examine_rest(
+pub(super) async fn examine_rest(
     leader: &Leader,
     lease: LeaseId,
     disks: &[DiskNumber],

@@ -19,6 +19,7 @@ pub fn seal_from_disks(log: &mut Log, file: FileId) -> Reopen {
         keeps_range: true,
         lacks_a_disk: false.into(),
         is_commit_final: false.into(),
+        has_lone_denial: false.into(),
     };
     log.apply(Command::Seal { lease, decision, next: Vec::new() }).unwrap();
     let late = LateFrames { chunks: chunks(0, CHUNK * 3 / 2), was_committed: false, ..LateFrames::default() };

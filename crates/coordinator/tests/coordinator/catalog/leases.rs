@@ -28,6 +28,7 @@ pub fn seal(lease: LeaseId, from: u32, commit: u64, end: u64, next: Option<Lease
             keeps_range: false,
             lacks_a_disk: false.into(),
             is_commit_final: false.into(),
+            has_lone_denial: false.into(),
         },
         next: next.into_iter().collect(),
     }

@@ -49,6 +49,7 @@ impl Log {
             keeps_range: by != SealedBy::LiveReplicas,
             lacks_a_disk: (by == SealedBy::TwoDisks).into(),
             is_commit_final: false.into(),
+            has_lone_denial: false.into(),
         };
         self.apply(Command::Seal { lease, decision, next: Vec::new() }).unwrap();
     }

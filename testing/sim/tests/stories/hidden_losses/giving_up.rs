@@ -98,7 +98,7 @@ fn readers_stop_at_a_given_up_record_whose_commit_was_never_reported() {
     }
 }
 
-/// The frame of "c" reaches two disks and rots on both. The liveness phase gives up on it, and then runs every checker.
+/// The frames of "c" and "d" reach two disks, and the first rots on both. The liveness phase gives up on it, and then runs every checker.
 #[test]
 fn the_checkers_do_not_take_a_void_for_a_record() {
     sim_runtime::run(0, |world| async move {
@@ -110,11 +110,13 @@ fn the_checkers_do_not_take_a_void_for_a_record() {
             let appender = client.appender(PATH).await.unwrap();
             cluster.world.network().cut(&replicas[0].machine, &replicas[2].machine);
             let ack = cluster.append(&appender, vec![b'c'; 900].into()).await.unwrap();
+            let last_ack = cluster.append(&appender, vec![b'd'; 900].into()).await.unwrap();
             sleep(SECOND / 20).await;
             let chunk = lease.id.handle(lease.first);
             while_down(&replicas, || replicas[..2].iter().for_each(|it| cluster.rot(it, chunk, |_| 2600)));
             cluster.world.network().heal();
             ack.await.unwrap();
+            last_ack.await.unwrap();
         };
         cluster.operator.run(losing).await;
         cluster.run_liveness_phase().await;
@@ -326,13 +328,16 @@ fn a_second_seal_does_not_take_later_chunks_in_silence() {
 }
 
 #[test]
-#[should_panic(expected = "named one at a time")] // Known bug H107
 fn a_seal_names_both_lost_frames_of_one_chunk() {
     usual().tell_twins(async |cluster, client| {
         let (_, frames) =
             await_lost_frames(cluster, &client, &[(0, 2), (1, 0), (1, 2), (3, 3), (5, 1)]).await;
         assert!(frames.len() >= 4, "{frames:?}");
         assert_eq!(frames.len(), 5, "they are named one at a time");
+        for frame in frames {
+            client.change(&frame.give_up()).await.unwrap();
+        }
+        expect_what_is_left(&client, &ALPHABET.replace(['c', 'e', 'g', 'p', 'v'], "")).await;
     });
 }
 

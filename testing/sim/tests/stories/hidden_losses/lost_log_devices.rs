@@ -25,7 +25,6 @@ fn one_lost_log_device_needs_no_operator() {
 }
 
 #[test]
-#[should_panic(expected = "and no other disk can give it")] // Known bug H63
 fn two_lost_log_devices_need_no_operator() {
     Story::on(with_log_devices()).damaging_disks().tell(async |cluster, client| {
         let (_, servers) = append(cluster, &client, "abc").await;

@@ -95,11 +95,13 @@ pub async fn give_up_as_the_alarm_says(client: &Client) {
     give_up_as_the_alarms_say(client, 1).await;
 }
 
-/// Likewise, for exactly `count` frames that are awaited at once.
+/// Likewise, for exactly `count` frames that are awaited at once. It leaves those that are named beyond a chunk's first.
 pub async fn give_up_as_the_alarms_say(client: &Client, count: usize) {
     let (letters, error) = read(client).await;
     assert!(error.is_some(), "a reader gets {letters}, and no error");
-    let frames = client.call(&GetRepairInfo).await.unwrap().unreadable_frames;
+    let named = client.call(&GetRepairInfo).await.unwrap().unreadable_frames;
+    let mut frames = named.clone();
+    frames.retain(|it| named.iter().all(|other| other.handle != it.handle || other.offset >= it.offset));
     assert_eq!(frames.len(), count, "{frames:?}");
     let command = format!("`tallyfs repair give-up {} --disk {}`", frames[0].handle, frames[0].disk);
     let alarms = client.call(&Status).await.unwrap().alarms;

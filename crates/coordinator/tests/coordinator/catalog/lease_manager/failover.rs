@@ -4,6 +4,7 @@ use protocol::Principal;
 use protocol::messages::chunkserver_control::FenceReply;
 use protocol::messages::heartbeat::{Cause, ReportFailure};
 use tallyfs_coordinator::lease::offers::{Decision, WaitingWriter};
+use tallyfs_coordinator::lease::seal::Merged;
 
 use super::*;
 
@@ -223,10 +224,10 @@ fn restarted_replicas_are_merged_and_one_that_restarts_meanwhile_is_asked_again(
         assert_eq!(leader.transcript(), ["merge"]);
 
         leader.commit(Command::Register(registration(2, 102, &[2])));
-        leader.event(lease, Event::Merged(Some(chunks(0, 400))));
+        leader.event(lease, Event::Merged(Some(Merged { chunks: chunks(0, 400), has_lone_denial: false })));
         assert_eq!(leader.transcript(), ["fence 2"]);
         assert_eq!(leader.fenced(lease, 2, restarted(500)), ["merge"]);
-        leader.event(lease, Event::Merged(Some(chunks(0, 600))));
+        leader.event(lease, Event::Merged(Some(Merged { chunks: chunks(0, 600), has_lone_denial: false })));
         assert_eq!(leader.transcript(), ["seal at 600"]);
     }
 }
