@@ -137,6 +137,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Old images](raft-old-images.md): a member whose disk forgets, and three holes in S18.
 - [Lost history](lost-history.md): noticing that all the coordinators have gone back in time, and carrying on.
 - [Admitted losses](admitted-losses.md): what became of each loss, and each wait for an operator, that the journal of 0.2.0 accepted.
+- [A balanced panel](a-balanced-panel.md): how many witnesses a change needs, and why six servers keep three.
 - [Witnesses](witnesses.md): chunkservers save the position of each change, so a rollback shows, and a majority can go on after a power cut.
 - [Rereading the coordinator](rereading-the-coordinator.md): five faults that no seed had reached.
 

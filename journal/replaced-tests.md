@@ -2082,6 +2082,21 @@ No promise bounds the repeats, so that case now demands only that nothing is ski
 **An independent check** read the change, without running it. The old bound was wrong, since it rested on a race with the first save. The new one is **looser**, and isn't a replacement that is as strict: behind a socket it passes a `cat` that saves nothing until the end.
 The demand that nothing is skipped is unchanged, but a cursor that never moved meets it for free. The test should read slowly until the saved place has moved, and then demand that fewer than all the records are left.
 
+## A balanced panel, and seals beside lasting damage
+
+These follow [H1450](bugs/H1450-a-power-cut-stopped-small-clusters.md) and [H1451](bugs/H1451-one-damaged-disk-held-up-a-seal.md). They have had no independent check.
+
+| The test | What changed |
+|---|---|
+| `a_change_is_confirmed_only_by_three_witnesses…` | It demands the new counts, under a new name |
+| The two stories `a_server_at_the_address_of…` | Five members witness, where three did |
+| `a_small_cluster_that_restarts_without_a_rack…` | Five servers lose two, since four no longer wait for one |
+| The fault `run_on_old_images` | It may start servers until a majority of the panel is up |
+| `one_old_image_does_not_end_a_chunk_beside_a_zeroed_log`, `a_seal_that_waits_beside_a_zeroed_log…` | **Looser.** On the defaults nobody forgets the replaced disk. With that operator, two new stories demand only a notice, and an alarm when the disk returns |
+| `giving_up_on_a_zeroed_log_beside_a_wiped_disk…` | It runs only under `--third-disk-timeout`, since the other twin has nothing to give up |
+| `the_checkers_do_not_take_a_void_for_a_record` | A second frame follows the rotten one, so that there is still a void |
+| The helper `give_up_as_the_alarms_say` | It counts and gives up each chunk's first frames, which were all that used to be named |
+
 ## Tests that relied on too few witnesses
 
 [L210](bugs/L210-too-few-witnesses.md) made a fixed count of witnesses necessary.

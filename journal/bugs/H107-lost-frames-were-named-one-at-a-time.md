@@ -27,7 +27,10 @@ While a seal waits for an operator, each of its tries also reads the lease's lat
 
 ## What is left
 
-Two lost frames of one chunk are still named in turn, since the end of the first may be known only once it is given up. So are the chunks of a second seal (S13).
+Since 0.5.0, the leader also asks what follows a rotten frame, and names up to 64 more in its chunk. A loss is recorded with the digest of all that precedes it, so an operator's giving up on a later frame is kept in the leader's memory until the walk reaches it.
+`a_seal_names_both_lost_frames_of_one_chunk` has lost its mark.
+
+Frames are still named in turn after a read error, whose extent isn't known, and in a second seal (S13). A new leader names again the later frames that its predecessor hadn't reached.
 
 ## Review
 

@@ -13,3 +13,5 @@
 If the primary didn't answer the fence, as when all three servers stop, its last commit mark is unknown. Take two histories in which one disk can't read a frame, and the other two deny having it.
 In the first, the frame reached only that disk. In the second, it was acknowledged after the last heartbeat, and the other two have returned on images from a second earlier. Every node holds the same bytes in both.
 The second has only two losses, since the sector may read again, so promise 2 forbids ending the chunk there. The seal therefore waits in both, and the alarm prints the `repair give-up` that ends the wait. Below level 2, no seal records that its mark is final, so it waits too.
+
+Rot can't pass, so since [H1451](H1451-one-damaged-disk-held-up-a-seal.md) a rotten last frame no longer waits.

@@ -45,4 +45,4 @@ None, since no fix was kept.
 
 ## What is left
 
-All of it.
+[H1451](H1451-one-damaged-disk-held-up-a-seal.md) has since chosen the short history, if the second disk is known to be destroyed. Under `--third-disk-timeout`, a disk that was replaced after a reboot still holds up the seal until it is forgotten, and one test stays marked for that.

@@ -128,6 +128,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L1385](L1385-a-stream-passed-a-trim-in-a-new-file.md) | Fixed | A Spark stream skipped what retention took from a new file |
 | [L1388](L1388-a-stream-passed-a-removal-in-a-trigger.md) | Fixed | A Spark stream passed a file that was removed during a trigger |
 | [L1325](L1325-dead-frames-counted-for-retention.md) | Fixed | After a failover, a limit on size dropped records that it was to keep |
+| [L1452](L1452-no-word-of-a-seal-on-one-denial.md) | Fixed | Nothing said that a seal rested on one disk |
 
 | Wrong answers | State | What happened |
 |---|---|---|
@@ -575,6 +576,8 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W1405](W1405-a-kafka-seek-before-an-old-loss.md) | Fixed | A Kafka consumer that sought to just before an old loss wasn't told |
 | [W1406](W1406-old-times-that-were-ahead.md) | Fixed | A search by time passed old records whose times were ahead |
 | [H1407](H1407-a-static-member-fenced-itself.md) | Fixed | A static member was fenced by its own restart |
+| [H1450](H1450-a-power-cut-stopped-small-clusters.md) | **Open** | A power cut that killed a server or two stopped a whole cluster, and still stops six |
+| [H1451](H1451-one-damaged-disk-held-up-a-seal.md) | Fixed | Lasting damage held up a seal that a sound disk could end |
 | [X31](X31-unpaid-work-in-kafkas-port.md) | Fixed | One token could stall a gateway, or fill its memory, through Kafka's port |
 | [X32](X32-a-faulty-pack-stops-consumers.md) | Fixed | One faulty pack stops a partition's Kafka consumers |
 | [X33](X33-purged-records-on-an-idle-disk.md) | Fixed | Purged records stayed on an idle disk |
