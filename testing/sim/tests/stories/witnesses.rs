@@ -356,7 +356,7 @@ fn a_change_with_no_witness_is_confirmed_only_by_four_coordinators_or_all() {
 
 #[test]
 fn witnesses_that_are_dead_or_hung_hold_up_neither_a_grant_nor_a_change() {
-    for servers in [4, 9] {
+    for servers in [4, 6] {
         let settings = Settings { disks_by_server: vec![1; servers], ..Settings::plain(1 << 20) };
         Story::on(settings).tell(async move |cluster, client| {
             sleep(3 * SECOND).await;
