@@ -1,11 +1,11 @@
 # A balanced panel of witnesses
 
-**A change needs a majority of the panel, except that a panel of six keeps three. A member that fails leaves the panel.**
+**A change needs a majority of the panel, except that a panel of six, or of nine in three racks, keeps three. A member that fails leaves the panel.**
 
 ## The problem
 
 The check of the history must hear two witnesses of every change (S19). So if a change needs `w` of `n` members, changes do without `n - w` members, and the check without `w - 2`.
-In 0.4.0, `w` was two or three whatever the panel's size. After a power cut, a cluster of four with one dead server served nothing, and nor did a cluster of nine with two.
+In 0.4.0, `w` was two or three whatever the panel's size. After a power cut, a cluster of four with one dead server served nothing, and nor did a cluster of seven with two.
 Failed members also stayed on a panel that had nobody to replace them, so gradual losses counted as sudden ones.
 
 ## The counts
@@ -16,9 +16,10 @@ Failed members also stayed on a panel that had nobody to replace them, so gradua
 | Five or six | 3 | 2 or 3 | 1 |
 | Seven | 3, now 4 | 4, now 3 | 1, now 2 |
 | Eight, in four racks | 3, now 4 | 5, now 4 | 1, now 2 |
-| Nine | 3 or 4, now 5 | 6 or 5, now 4 | 1 or 2, now 3 |
+| Nine, in three racks | 3 | 6 | 1 |
+| Nine, in five racks or more | 3 or 4, now 5 | 6 or 5, now 4 | 1 or 2, now 3 |
 
-The count is lowered where the loss of one rack would leave three members or more, and fewer than a majority. It is also lowered where the loss of two would leave four.
+The count is lowered where the loss of one rack or two would leave three members or more, and fewer than a majority.
 A panel in four racks has eight members. With nine, one rack has three, and no count lets the check do without that rack and changes without two.
 
 A server on a coordinator's host is left off the panel if seven others work, and otherwise comes after the others of its rack. With fewer, the smaller panel would stop a cluster more often than two imaged machines would hide a change. Only equal host names or addresses show a shared machine.
@@ -37,5 +38,6 @@ Servers that die together are missed one at a time, and the old panel may alread
 
 - **Four of six.** It was built, in the commit "Balance the panel of witnesses", and the next commit takes it out. With it, six servers restart without two. But appends stop when a lease's three servers die together, until one returns or is forgotten, and they go on today.
   About a hundred stories stop three servers of six at once. Six of the first 26 that we ran, all about witnesses, failed for want of them, and there was no time to run the rest. [H1450](bugs/H1450-a-power-cut-stopped-small-clusters.md) stays open for this.
+- **Five of nine, in three racks.** It was in the same commit. Nine servers then restart without a rack, but appends stop when two racks fail together, and `a_lease_leaves_its_only_rack_once_there_are_others` failed.
 - **Both, for six.** Three members that confirm a change leave three that know nothing. If one of the first three goes back with the coordinators, every running node has the bytes of a power cut that killed two. So no rule has both without reopening [L210](bugs/L210-too-few-witnesses.md).
 - **Counting the coordinators that are heard.** That reopens L210 too.

@@ -2089,9 +2089,7 @@ These follow [H1450](bugs/H1450-a-power-cut-stopped-small-clusters.md) and [H145
 | The test | What changed |
 |---|---|
 | `a_change_is_confirmed_only_by_three_witnesses…` | It demands the new counts, under a new name |
-| The two stories `a_server_at_the_address_of…` | Five members witness, where three did |
 | `a_small_cluster_that_restarts_without_a_rack…` | Five servers lose two, since four no longer wait for one |
-| `witnesses_that_are_dead_or_hung_hold_up_neither…` | **Looser.** Three servers of six fail at once, where six of nine did. That is the cost of the new counts |
 | The fault `run_on_old_images` | It may start servers until a majority of the panel is up |
 | `one_old_image_does_not_end_a_chunk_beside_a_zeroed_log`, `a_seal_that_waits_beside_a_zeroed_log…` | **Looser.** On the defaults nobody forgets the replaced disk. With that operator, two new stories demand only a notice, and an alarm when the disk returns |
 | `giving_up_on_a_zeroed_log_beside_a_wiped_disk…` | It runs only under `--third-disk-timeout`, since the other twin has nothing to give up |

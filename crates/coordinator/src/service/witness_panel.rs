@@ -12,7 +12,7 @@ use crate::servers::ServerRegistry;
 
 /// A cluster that is being set up mustn't come to depend on its first server alone. It has no records until it has this many.
 const PANEL_SIZE_MIN: usize = 3;
-/// The smallest panel that does without two members both for a change and for the check. Servers on the coordinators' machines
+/// The smallest panel that can do without two members both for a change and for the check. Servers on the coordinators' machines
 /// are left off only if there are so many others.
 const APART_MIN: usize = 7;
 
@@ -116,14 +116,14 @@ fn rack_sizes(members: &[Candidate]) -> Vec<usize> {
 }
 
 /// How many witnesses a change should need. Each is one that a change can't do without, and one more that the check can, so
-/// it is a majority. It is fewer where that lets appends go on without a rack, or a large cluster's without two.
+/// it is a majority. It is fewer where that lets appends go on without a rack, or without two.
 fn balanced_count(rack_sizes: &[usize]) -> usize {
     let left_without = |racks| rack_sizes.iter().skip(racks).sum::<usize>();
     if left_without(0) < PANEL_SIZE_MIN {
         return 1;
     }
     let without_one = Some(left_without(1)).filter(|left| *left >= PANEL_SIZE_MIN);
-    let without_two = Some(left_without(2)).filter(|left| *left > PANEL_SIZE_MIN);
+    let without_two = Some(left_without(2)).filter(|left| *left >= PANEL_SIZE_MIN);
     // This binds only a panel of six. A fourth witness would let its check do without two members, but would stop appends
     // when a lease's three servers die together (journal/a-balanced-panel.md).
     let without_a_lease = Some(left_without(0) - 3).filter(|left| *left >= PANEL_SIZE_MIN);
@@ -234,7 +234,7 @@ mod tests {
             (&[2, 2, 2], 3),
             (&[3, 2, 2], 4),
             (&[2, 2, 2, 2], 4),
-            (&[3, 3, 3], 5),
+            (&[3, 3, 3], 3),
             (&[2, 2, 2, 2, 1], 5),
         ];
         for (racks, count) in counts {

@@ -177,7 +177,10 @@ fn repair_fifty_chunks_into(free_chunks: u64, check: fn(&RepairInfo)) {
 
 #[test]
 fn nothing_is_copied_while_servers_boot_one_after_another_but_last_copies_are_once_no_more_come() {
-    boot_all_servers_and_then_only(settings(9, 4096), 7, false);
+    let mut settings = settings(9, 4096);
+    // Without this, a cluster with no spare witness does nothing while two servers are neither up nor forgotten (S19).
+    settings.coordinator.third_disk_timeout = Some(15 * SECOND);
+    boot_all_servers_and_then_only(settings, 7, false);
 }
 
 #[test]
@@ -185,7 +188,7 @@ fn nothing_is_copied_while_twelve_servers_boot_but_last_copies_are_on_the_defaul
     boot_all_servers_and_then_only(Settings { racks: 4, ..settings(12, 4096) }, 10, false);
 }
 
-/// Nothing is repaired before the check of the history, which needs six of nine servers, or the absent ones forgotten.
+/// Nothing is repaired before the check of the history, which needs all but two servers, or the absent ones forgotten.
 #[test]
 fn nothing_is_copied_while_servers_boot_but_last_copies_are_once_four_have_come_and_the_rest_are_forgotten() {
     boot_all_servers_and_then_only(settings(9, 4096), 4, true);

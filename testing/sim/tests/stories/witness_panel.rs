@@ -132,8 +132,8 @@ fn a_server_at_the_address_of_a_witness_does_not_answer_for_it() {
     at_level(Level::NEWEST, 10).tell(async |cluster, client| {
         let servers = members_first(cluster);
         let old = images_of(&cluster.coordinators);
-        cut_power(&servers[5..]);
-        lose_a_change(cluster, &old, &servers[..5], &servers[5..9]).await;
+        cut_power(&servers[3..]);
+        lose_a_change(cluster, &old, &servers[..3], &servers[3..9]).await;
         swap_disks(&servers[0], &servers[9]);
         servers[0].restart();
         expect_a_wait_for(&client, &servers[9]).await;
@@ -144,11 +144,11 @@ fn a_server_at_the_address_of_a_witness_does_not_answer_for_it() {
 fn a_server_at_the_address_of_a_member_does_not_witness_for_it() {
     at_level(Level::NEWEST, 10).tell(async |cluster, client| {
         let servers = members_first(cluster);
-        cut_power(&servers[4..]);
-        swap_disks(&servers[4], &servers[9]);
-        servers[4].restart();
+        cut_power(&servers[2..]);
+        swap_disks(&servers[2], &servers[9]);
+        servers[2].restart();
         sleep(5 * SECOND).await;
-        assert!(client.make_directory("/new").await.is_err(), "only four members' disks have it");
+        assert!(client.make_directory("/new").await.is_err(), "only two members' disks have it");
         servers[9].restart();
         client.make_directory("/new").await.unwrap();
     });

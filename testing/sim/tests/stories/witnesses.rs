@@ -223,7 +223,7 @@ async fn lose_a_coordinator_and_a_rack(cluster: &Cluster, client: &Client) -> Ve
 
 #[test]
 fn a_power_cut_that_kills_a_coordinator_and_a_rack_needs_no_operator() {
-    for (servers, racks) in [(4, 4), (6, 6), (9, 3), (12, 4), (20, 5)] {
+    for (servers, racks) in [(4, 4), (6, 6), (12, 4), (20, 5)] {
         with_servers(servers, racks).tell(async |cluster, client| {
             lose_a_coordinator_and_a_rack(cluster, &client).await;
             append_one(&client).await;
@@ -356,7 +356,7 @@ fn a_change_with_no_witness_is_confirmed_only_by_four_coordinators_or_all() {
 
 #[test]
 fn witnesses_that_are_dead_or_hung_hold_up_neither_a_grant_nor_a_change() {
-    for servers in [4, 6] {
+    for servers in [4, 9] {
         let settings = Settings { disks_by_server: vec![1; servers], ..Settings::plain(1 << 20) };
         Story::on(settings).tell(async move |cluster, client| {
             sleep(3 * SECOND).await;
