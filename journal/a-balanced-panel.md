@@ -33,6 +33,7 @@ But an old image may hold such an entry that was never committed, while the lost
 They are the same once the panel has been named a second time, which happens only after the first entry is committed and witnessed. A leader of 0.4.0 checks only the current panel, so it has this gap for any change of members.
 
 Servers that die together are missed one at a time, and the old panel may already have witnessed the log's last entry. A leader could then name a smaller panel of dead servers, which the next check would wait for. So it first commits an entry, and has the old panel witness that.
+For the same reason, no count is raised while any server has failed. Nine members in three racks need three witnesses, but the eight that are left once one is missed would need five.
 
 ## Options that lost
 

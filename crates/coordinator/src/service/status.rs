@@ -90,8 +90,13 @@ impl Leader {
             lease_move_count: catalog.lease_move_count(),
             balance: self.balancer.totals(),
             degraded,
-            notices: [notices, quota_notices, seal_notices, self.held_trims.notices(&catalog, crate::catalog::ROOT)]
-                .concat(),
+            notices: [
+                notices,
+                quota_notices,
+                seal_notices,
+                self.held_trims.notices(&catalog, crate::catalog::ROOT),
+            ]
+            .concat(),
             coordinators: members.len(),
             coordinators_up: members.iter().filter(|member| member.condition == Condition::Up).count(),
         })

@@ -60,6 +60,13 @@ pub(super) fn choose_panel(
         let is_beside_coordinator = coordinators.iter().any(|it| it.host() == server.addr.host());
         Candidate { fitness, is_beside_coordinator, is_new, number, server }
     }));
+    // Where one server has failed or has yet to be heard, a higher count could be one that the rest can't reach.
+    let is_unheard =
+        |it: &Candidate| registry.state_of(it.number).is_none_or(|state| state.last_heard.is_none());
+    let has_failures = candidates
+        .iter()
+        .any(|it| it.fitness == Fitness::Failed || (it.fitness == Fitness::Fit && is_unheard(it)));
+    let count_max = if has_failures { current.witness_count() } else { usize::MAX };
     let chosen = spread_over_racks(eligible(candidates, current));
     let members = chosen.iter().map(|&Candidate { fitness, number, server, .. }| {
         let disks =
@@ -67,7 +74,7 @@ pub(super) fn choose_panel(
         PanelMember { server: number, disks: choose_disks(registry, &disks, sitting(number)) }
     });
     let panel = WitnessPanel { members: members.collect(), spare_witnesses: 0 };
-    panel.needing(balanced_count(&rack_sizes(&chosen)))
+    panel.needing(balanced_count(&rack_sizes(&chosen)).min(count_max))
 }
 
 /// A member that has failed leaves even if nobody can take its place, so that the next failure is judged by a smaller panel.
