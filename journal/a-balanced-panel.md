@@ -39,6 +39,6 @@ For the same reason, no count is raised while any server has failed. Nine member
 
 - **Four of six.** It was built, in the commit "Balance the panel of witnesses", and the next commit takes it out. With it, six servers restart without two. But appends stop when a lease's three servers die together, until one returns or is forgotten, and they go on today.
   About a hundred stories stop three servers of six at once. Six of the first 26 that we ran, all about witnesses, failed for want of them, and there was no time to run the rest. [H1450](bugs/H1450-a-power-cut-stopped-small-clusters.md) stays open for this.
-- **Five of nine, in three racks.** It was in the same commit. Nine servers then restart without a rack, but appends stop when two racks fail together, and `a_lease_leaves_its_only_rack_once_there_are_others` failed.
+- **Five of nine, in three racks.** It was in the same commit, and "Keep three witnesses in a panel of nine in three racks" takes it out. Nine servers then restart without a rack, but appends stop when two racks fail together, and `a_lease_leaves_its_only_rack_once_there_are_others` failed.
 - **Both, for six.** Three members that confirm a change leave three that know nothing. If one of the first three goes back with the coordinators, every running node has the bytes of a power cut that killed two. So no rule has both without reopening [L210](bugs/L210-too-few-witnesses.md).
 - **Counting the coordinators that are heard.** That reopens L210 too.
