@@ -3342,6 +3342,19 @@ The checker accepted it only if a catalog still had the trim's leap, but the sam
 `test_a_key_keeps_its_bytes_while_its_chunk_grows_and_only_finished_chunks_are_finished` asserted that `start-after` leaves out a grown chunk's new key, which is [W1354](bugs/W1354-holes-between-a-listings-pages.md). It now demands that key.
 
 The simulator's scan by windows accepted `Lost` for a lost history only from a read with a stop, which is [W1342](bugs/W1342-since-passed-a-lost-history.md). It now accepts it from the last window too, for the same exact range.
+
+`test_what_is_unsupported_or_cant_be_a_line_is_refused_and_never_served_short` demanded the refusal of `PartNumber=1`, which [is now served](bugs/W1351-edges-of-http-and-s3.md). It asks for a `VersionId` instead.
+
+An independent review judged these, and the readers that passed a trim, as follows.
+
+| Change | Verdict |
+|---|---|
+| `may_follow_trimmed_lease` | **It was looser.** The leap had been the only proof that a trim took a lease unsealed. The range alone also took in a lease that was sealed first, if a stopped coordinator still listed it. Now only a leader's catalog shows that a lease is unsealed, and the file's count of losses must rise as it goes. `the_checkers_accept_no_stop_at_a_resend_after_a_trim_of_a_lease_that_was_sealed_first` fails without that |
+| The last window at a lost history | **It was looser.** It accepted the stop even if the window began after `accept-loss`. Every window must now begin before that, by the catalog's time of the loss, which a story checks. No test shows this checker refusing a stop |
+| `VersionId` for `PartNumber` | As strict. An unknown parameter must still be refused, and a new test demands part 1's bytes and part 2's refusal |
+| `start-after`, and the readers that passed a trim | As strict. Each demands a record or an error where it accepted a skip |
+| Kafka's `latest` in a wide file | As strict. The old record must be the last before `latest`, which allows only the same number |
+
 ## Overlapping snapshots of one name
 
 `test_a_job_over_a_directorys_snapshot_ignores_a_nearer_one_of_that_name` took two such snapshots, which [is now refused](bugs/W1293-a-snapshot-shadowed-another.md). It asserts the refusal, and then the same records as before.

@@ -25,8 +25,8 @@ pub(crate) struct WireState {
     pub alarm: Option<Duration>,
     pub epochs: BTreeMap<LogIndex, LeaderEpoch>,
     pub leases: BTreeMap<LeaseId, Lease>,
-    /// The offsets that each ended lease may have, until it is seen to be sealed or trimmed.
-    pub unsealed: BTreeMap<LeaseId, Range<Offset>>,
+    /// The offsets that each ended lease may have, and its file's count of losses, until it is seen to be sealed or trimmed.
+    pub unsealed: BTreeMap<LeaseId, (Range<Offset>, u32)>,
     pub chunks: BTreeMap<Handle, ReplicatedChunk>,
     pub files: BTreeMap<FileId, FileWireState>,
 }

@@ -1,11 +1,12 @@
 //! Whether a reader's stop, such as `MayRepeat` or `OutOfOrder`, has a cause, by what the wiretap has seen so far (S16, T10).
 
+use std::ops::Range;
 use std::time::SystemTime;
 
 use protocol::frame::{Header, Kind};
-use protocol::level::Feature;
+use protocol::level::{Added, Feature};
 use protocol::messages::kafka_batches::NextSequences;
-use protocol::messages::places::SETTLING_DELAY;
+use protocol::messages::places::{FindTime, SETTLING_DELAY};
 use protocol::{FileId, Offset, RecordNumber, TimeOfDay};
 
 use super::frames;
@@ -76,8 +77,7 @@ pub(crate) fn may_have_void(state: &WireState, id: FileId, bound: Offset, offset
 pub(crate) fn may_repeat(cluster: &Cluster, id: FileId, offset: Offset, resumed_at: Offset) -> bool {
     let Some(bound) = earliest_copy(cluster, id, offset) else { return false };
     let state = cluster.wire_state.borrow();
-    let is_put_back =
-        |(put_back, _): (std::ops::Range<Offset>, _)| put_back.start < offset && bound < put_back.end;
+    let is_put_back = |(put_back, _): (Range<Offset>, _)| put_back.start < offset && bound < put_back.end;
     has_hole(cluster, id, bound, offset)
         || (resumed_at > Offset(0) && state.files[&id].reopened().any(is_put_back))
         || (cluster.may_have_lost_history.get() && bound < resumed_at)
@@ -131,8 +131,7 @@ pub(crate) fn may_depend_on_unread_stamp(
     time: SystemTime,
     start: Offset,
 ) -> bool {
-    let request =
-        protocol::messages::places::FindTime { added: protocol::level::Added, file, time: time.into() };
+    let request = FindTime { added: Added, file, time: time.into() };
     let mut candidates =
         cluster.catalogs.all().into_iter().filter_map(|(_, it)| it.find_time(&request, request.time).ok());
     let is_trimmed = cluster.wire_state.borrow().files[&file].released_below > Offset(0);
@@ -158,6 +157,24 @@ fn has_resend_rounded_past(cluster: &Cluster, id: FileId, time: TimeOfDay, start
         && chunks.flat_map(|(_, chunk)| frames(chunk.stored())).any(|(header, _)| {
             matches!(header.kind, Kind::Resent { .. }) && TimeOfDay::of(&header) == Some(time.whole_second())
         })
+}
+
+/// Whether the loss of these offsets was accepted at or after `since`. An earlier one can't concern a read from that time.
+pub(crate) fn may_have_lost_since(
+    cluster: &Cluster,
+    file: FileId,
+    offsets: Range<Offset>,
+    since: SystemTime,
+) -> bool {
+    let state = cluster.wire_state.borrow();
+    let mut amendments = state.files[&file].amendments.values();
+    let Some((loss, _)) = amendments.rfind(|(it, _)| it.offsets == offsets) else { return false };
+    let request = FindTime { added: Added, file, time: since.into() };
+    cluster.catalogs.all().iter().any(|(_, catalog)| {
+        let candidates = catalog.find_time(&request, request.time);
+        catalog.file(file).is_some_and(|it| loss.version <= it.version)
+            && candidates.is_ok_and(|it| it.gone.is_none_or(|gone| gone.lost_earlier < loss.version))
+    })
 }
 
 /// No trim has reached a window of a narrow file, if a record from well before the window has never been released.

@@ -1,6 +1,7 @@
 //! Reading a file in adjacent windows of time, which together must make one read (T10).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use checker::{AppendId, Payload, Read};
@@ -116,9 +117,7 @@ impl FileReader<'_> {
                 // The time may be in the future of this leader.
                 Err(Error::Invalid(_)) if self.cluster.has_stepped_coordinators_clock.get() => continue,
                 Err(Error::WindowTrimmed) if self.may_be_trimmed(from, until, start_now) => return Ok(()),
-                Err(Error::Lost { from: start, to: end })
-                    if matches!(from, Start::Time(_)) && self.is_lost_history(start..end) =>
-                {
+                Err(Error::Lost { from: start, to: end }) if self.may_have_lost(from, start..end) => {
                     return Ok(());
                 }
                 Err(error) => return self.end_with(error),
@@ -193,6 +192,12 @@ impl FileReader<'_> {
             |time| true_stops::may_depend_on_unread_stamp(self.cluster, self.file.id, time, start);
         since.is_some_and(|since| true_stops::may_have_trimmed_since(self.cluster, self.file.id, since))
             || since.into_iter().chain(until).any(is_unknown)
+    }
+
+    fn may_have_lost(&self, from: &Start, offsets: Range<Offset>) -> bool {
+        let &Start::Time(since) = from else { return false };
+        self.is_lost_history(offsets.clone())
+            && true_stops::may_have_lost_since(self.cluster, self.file.id, offsets, since)
     }
 
     fn count_reopenings(&self) -> usize {

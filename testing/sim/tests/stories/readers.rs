@@ -280,3 +280,27 @@ fn a_trim_of_a_skipped_lease_stops_a_resumed_reader_at_a_resend_and_the_checkers
         cluster.check_reader_error(&cluster.files()[0], &stop);
     });
 }
+
+/// A stopped coordinator's catalog still has the lease as skipped, though it was sealed before the trim.
+#[test]
+#[should_panic(expected = "was wrongly told")]
+fn the_checkers_accept_no_stop_at_a_resend_after_a_trim_of_a_lease_that_was_sealed_first() {
+    crate::hidden_losses::story::usual().tell(async |cluster, client| {
+        let writer = client.appender(PATH).await.unwrap();
+        write(cluster, &writer, 1).await;
+        let lease = leases(cluster, &client).await.remove(0);
+        let servers = cluster.replicas(&lease);
+        servers.iter().for_each(|it| it.stop(Stop::PowerCut));
+        let resend = write(cluster, &writer, 1).await;
+        let follower = cluster.coordinators.iter().find(|it| !Rc::ptr_eq(it, cluster.leader())).unwrap();
+        follower.stop(Stop::PowerCut);
+        servers.iter().for_each(|it| it.restart());
+        let start = cluster.chunk_size().start_of(lease.limit + 1);
+        while write(cluster, &writer, cluster.chunk_size().bytes() as usize / 8).await < start {}
+        sleep(30 * SECOND).await;
+        trim(cluster, &client, start).await;
+
+        assert_eq!(count(client.reader(PATH, ReadOptions::default()).await.unwrap()).await, 1);
+        cluster.check_reader_error(&cluster.files()[0], &Error::MayRepeat { offset: resend });
+    });
+}
