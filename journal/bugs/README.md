@@ -331,6 +331,8 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W1352](W1352-latest-in-a-wide-file.md) | **Partly open** | Kafka's `latest` passes a new record of a wide file that is numbered before an old one |
 | [W1353](W1353-kafkas-log-hides-what-a-trim-left.md) | **Open** | Kafka's log of a trimmed wide file hides records that native readers get |
 | [W1354](W1354-holes-between-a-listings-pages.md) | Fixed | An S3 listing had holes between its pages |
+| [W1480](W1480-a-start-was-noted-after-a-wait.md) | Fixed | `consumer seek --to-end` and a secured gateway's follower skipped records while they waited for the leader |
+| [W1481](W1481-a-directorys-follower-with-a-stop.md) | Fixed | A directory's follower with a later `until` skipped the records before that |
 | [W1020](W1020-splits-after-a-silent-loss.md) | Fixed | A job of splits repeats a record after all three disks lose it |
 | [W1100](W1100-an-offset-that-readers-pass.md) | Fixed | At level 2, a retried Kafka batch in a wide file was acknowledged at the offset of the copy that readers pass |
 | [W1371](W1371-dead-letters-followed-a-moved-file.md) | Fixed | Dead letters went to a file that had been moved aside |

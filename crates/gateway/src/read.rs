@@ -3,15 +3,18 @@
 //! The reply is chunked, and gets its closing chunk only at the true end of what was asked for. After any
 //! failure the connection is cut instead, which every HTTP client reports as an error.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
-use axum::extract::State;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use client::{
-    Error, FilesCursor, FilesReader, Offset, ReadOptions, Record, RecordNumber, SealWatch, Start, Stop,
+    Error, FilesCursor, FilesReader, Moment, Offset, ReadOptions, Record, RecordNumber, SealWatch, Start,
+    Stop,
 };
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, stream};
@@ -177,9 +180,20 @@ pub enum Format {
     Json,
 }
 
+/// When the request arrived (T14). Extract it before [`Admitted`], since checking a token may wait for the leader.
+pub struct Asked(Moment);
+
+impl<S: Sync> FromRequestParts<S> for Asked {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(_: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(Self(Moment::now()))
+    }
+}
+
 pub async fn handle(
     State(shared): State<Arc<Shared>>,
-    Target(path): Target,
+    (Asked(asked), Target(path)): (Asked, Target),
     Admitted { session, deadline, request_claim }: Admitted,
     Parameters(mut options): Parameters<Options>,
     version: Version,
@@ -198,7 +212,7 @@ pub async fn handle(
     }
     let (on_gap, gaps) = PassedGaps::channel(path.clone());
     let (options, cursor) = options.into_read_options(shared.config.timeout)?;
-    let options = ReadOptions { on_gap, ..options };
+    let options = ReadOptions { on_gap, asked: Some(asked), ..options };
     let sends_keepalives = follow && format == Format::Json;
     let claims = [shared.reads.claim(session.owner, 1)?, request_claim];
     let (target, path) = (path.clone(), path.as_str());

@@ -169,7 +169,19 @@ impl Client {
         to: Start,
         create: bool,
     ) -> Result<RecordNumber, Error> {
-        let asked = Moment::now();
+        self.seek_consumer_as_of(name, path, to, create, Moment::now()).await
+    }
+
+    /// Like [`seek_consumer`](Self::seek_consumer), for a caller that has already waited since it was `asked`.
+    #[doc(hidden)]
+    pub async fn seek_consumer_as_of(
+        &self,
+        name: &str,
+        path: &str,
+        to: Start,
+        create: bool,
+        asked: Moment,
+    ) -> Result<RecordNumber, Error> {
         let named = NamedConsumer::new(self, name, path).await?;
         // A time means the records that are left from then on, as the beginning does.
         let needs_all = matches!(to, Start::Number(_) | Start::End);

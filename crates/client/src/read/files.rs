@@ -131,9 +131,11 @@ impl Client {
                 Some(Ledger::new(Some(mark), OrdMap::unit(file, account)))
             }
         };
-        // Opening a reader waits for the time at which it stops, so there is nothing to follow afterwards.
+        // Opening a reader waits for the time at which it stops, so there is nothing to follow afterwards. A follower
+        // from the end still starts where the files ended before that wait.
         let has_stop = read.to.is_some();
-        read.follow &= !has_stop || read.offset_order;
+        let is_from_end = saved.is_none() && matches!(read.from, Start::End | Start::Last(_));
+        read.follow &= !has_stop || read.offset_order || is_from_end;
         let (follows, has_begun) = (read.follow && !has_stop, saved.is_some());
         let knows_removals = self.snapshot.is_some() || self.known_level().has(Feature::Renames);
         if !knows_removals && (has_begun || follows) {

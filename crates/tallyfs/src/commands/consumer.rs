@@ -1,7 +1,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use client::{ConsumerInfo, Start};
+use client::{ConsumerInfo, Moment, Start};
 use protocol::messages::consumers::ConsumerName;
 use protocol::{FilePath, RecordNumber};
 use serde_json::{Value, json};
@@ -57,7 +57,7 @@ pub struct Destination {
     /// To the oldest record
     #[arg(long)]
     to_beginning: bool,
-    /// Past every record that has been acknowledged
+    /// Past every record that has been acknowledged. In a busy wide file, the last second of them may remain
     #[arg(long)]
     to_end: bool,
     /// To the record with this number
@@ -80,6 +80,7 @@ impl Destination {
 
 impl Consumer {
     pub async fn run(self, global: &Global) -> Result<()> {
+        let asked = Moment::now();
         let client = global.cluster.connect().await?;
         match self {
             Self::List { path } => list(&client.list_consumers(path.as_str()).await?, global.json),
@@ -87,7 +88,9 @@ impl Consumer {
                 show(&client.consumer_info(name.as_str(), path.as_str()).await?, global.json)
             }
             Self::Seek { named: Named { name, path }, to, create } => {
-                let place = client.seek_consumer(name.as_str(), path.as_str(), to.start(), create).await?;
+                let place = client
+                    .seek_consumer_as_of(name.as_str(), path.as_str(), to.start(), create, asked)
+                    .await?;
                 if global.json {
                     return output::json(&json!({ "name": name, "path": path, "place": place }));
                 }
