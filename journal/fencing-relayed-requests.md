@@ -30,8 +30,8 @@ One that is 3 s old on arrival is refused. Nothing of a request is sent after it
 From level 4 the receiver checks too, since a request can wait in a kernel or a queue. Each reply gives the gateway a reading of the receiver's clock, and the gateway converts its times so that they err early. Only the clocks' rates matter, as with leases.
 
 **A primary refuses an append if another gateway has brought records of the same sender since its date,** or a later append of the same gateway has. That is exact however soon the client gave up, and costs nothing while a link is only slow.
-Senders that look alike, such as two shippers behind one address, would refuse each other. So a request under a second old is dated afresh and sent again, and after three such refusals its writer stops asking for that sender's order.
-A primary knows nothing of earlier leases. So a request from before the lease is dropped if it is over a second old, and its client has hung up or its gateway has been away.
+Senders that look alike, such as two shippers behind one address, would refuse each other. So a request under a second old is dated afresh and sent again, and after three such refusals its writer stops asking for that sender's order. It doesn't age while its primary keeps answering ([H1500](bugs/H1500-a-long-batch-was-always-overtaken.md)).
+A primary knows nothing of earlier leases. So a request from before the lease is dropped if it is over a second old, and its client has hung up or its gateway has been away. One with `acks=0` gets 3 s, since nobody will send it again ([L1501](bugs/L1501-a-new-batch-with-acks-0-was-dropped.md)).
 
 **A change is already bound to what its caller looked at (S22).** The bug was that the gateway looked late. It now sends a change only while the client must still have been waiting, so whatever the client does next supersedes it. That needs no new format.
 librdkafka keeps its connection open after it has given up, so that time is 3 s from the date, or from the change ahead of it on the connection. The request travels in a task-local, so no handler can forget it.
@@ -55,4 +55,5 @@ Every gateway and server gets the same bytes at the same times in both runs. The
 
 A native append has one more byte each way. A gateway's first append to a lease takes one more round trip, and each change one more to the leader.
 A change fails if the leader is away for 3 s, and a quiet connection's first change after a lapse closes it. A batch that isn't idempotent may fail if it waits for a lease through a lapse, and the others in its HTTP appender then get 503 too.
+For half a second after a gateway's pause of a second or more, HTTP's batches may get 503. Below level 4, a pause of 3 s drops the batches with `acks=0` that have waited for it.
 One client's producers that aren't idempotent share a lease of a wide topic.

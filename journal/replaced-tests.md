@@ -3312,11 +3312,14 @@ These changed with [the ledger](one-ledger-for-a-directory.md). No seed, timing 
 | `those_that_follow_go_on_past_an_open_file_that_was_empty_or_finished_and_name_any_other_once` | A finished file is named as a gap | Only the unread one is, once |
 | `test_a_directorys_cursor_is_the_same_in_every_interface` | A finished file's removal stops a cursor | The removed file has an unread record |
 | `test_a_stream_has_the_files_that_came_and_went_after_a_restore` | A stream passes a restore in silence if its directory is empty | It fails until it allows gaps, and then has the same later files |
+
 ## Numbers without an epoch, and a harsher network
 
 `test_a_shipper_that_restarts_its_numbering_…` and the probe `epochs` accepted that an equal batch with no epoch is dropped ([L1302](bugs/L1302-numbers-without-an-epoch.md)). They now demand its refusal. Other tests that number without an epoch send `Tallyfs-Sequence-Never-Restarts`, and are otherwise the same.
 
-The simulated network now delivers what is on its way when a connection without linger closes, and what has arrived before a reset. From level 4, the simulator's producers that aren't idempotent give up at random and go on, where they used to stop ([W1301](bugs/W1301-a-late-batch.md)). No checker changed. This has had no independent check.
+The simulated network now delivers what is on its way when a connection without linger closes, and what has arrived before a reset. From level 4, the simulator's producers that aren't idempotent give up at random and go on, where they used to stop ([W1301](bugs/W1301-a-late-batch.md)). No checker changed.
+
+An independent review found both replacements stricter, though the probe no longer counts the refused file's records, as the test does. The others only add the header, so none now sends what a shipper written for 0.4.0 would. The network only delivers more. But a producer that gives up first waits for its gateway to hang up, and none has `acks=0` or shares an id, so no seed reaches a hang-up that isn't seen, [H1500](bugs/H1500-a-long-batch-was-always-overtaken.md) or [L1501](bugs/L1501-a-new-batch-with-acks-0-was-dropped.md).
 ## Kafka's groups that skipped, as on Kafka
 
 These asserted a skip as right. This has had no independent check.

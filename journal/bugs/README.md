@@ -50,6 +50,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L41](L41-restarted-numbering.md) | Fixed, with an epoch | An equal batch from a shipper that restarts its numbering is dropped |
 | [L1300](L1300-a-late-admin-request.md) | Fixed | A late admin request deleted records that were produced after its retry |
 | [L1302](L1302-numbers-without-an-epoch.md) | Fixed | A numbered batch with no epoch got 200 and wasn't stored |
+| [L1501](L1501-a-new-batch-with-acks-0-was-dropped.md) | Fixed | A healthy gateway dropped a new batch with `acks=0` |
 | [L45](L45-a-table-mended-wrongly.md) | Fixed | A table of the log could be mended to a shorter extent |
 | [L50](L50-a-lease-copy-lacked-a-verified-frame.md) | Fixed | The copy of an unsealed lease lacked a frame that a replica had verified |
 | [L51](L51-a-lease-copy-was-listed-though-it-failed.md) | Fixed | The copy of an unsealed lease was listed though it had failed |
@@ -533,6 +534,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H1030](H1030-a-paused-primary-that-holds-a-piece.md) | Fixed | A paused primary that holds a piece delays the reader of a coded chunk |
 | [H1066](H1066-no-offsets-after-a-trim.md) | Fixed | Kafka's producers get no offsets once the start of their concurrent lease is trimmed |
 | [H1200](H1200-a-writer-that-asked-for-ever.md) | Fixed | A writer that had given up asked the leader for ever |
+| [H1500](H1500-a-long-batch-was-always-overtaken.md) | Fixed | A long batch got 503 at every try if another shipper shared its address |
 | [H1381](H1381-a-gateways-follower-stalled.md) | Fixed | A gateway's follower of a growing directory stalled, and starved appends |
 | [H1383](H1383-one-batch-stopped-a-pool.md) | Fixed | One slow batch stopped a directory's whole pool |
 | [H1384](H1384-a-finished-files-removal-stopped-readers.md) | **Partly open** | Removing or archiving a finished file stopped a directory's readers |

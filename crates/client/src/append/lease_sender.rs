@@ -24,6 +24,7 @@ use super::offers::OfferPicker;
 use super::queue::{SendQueue, WriterEntry};
 use super::route::{Failure, Route};
 use super::writer::{Batch, KnownCommitMark, Reply, RequestId};
+use crate::relayed::appends::YOUTH;
 use crate::relayed::clock::Reading;
 use crate::{Client, Config, Error};
 
@@ -46,6 +47,8 @@ pub struct LeaseSender {
     pub successors_offered_by: Option<Connection>,
     /// The latest reading of the primary's clock, which only a gateway asks for (S25).
     clock: Option<Reading>,
+    /// The readings since this one have come less than [`YOUTH`] apart.
+    answering_since: Instant,
     /// A request that filled a packet has been answered since the last failure.
     has_carried_full_packets: bool,
     /// `connection` is from the pool for busy leases, and not the usual one.
@@ -88,6 +91,7 @@ impl LeaseSender {
             offered_by: None,
             successors_offered_by: None,
             clock: None,
+            answering_since: Instant::BOOT,
             has_carried_full_packets: false,
             set_apart: false,
             wake_supervisor: Arc::default(),
@@ -200,6 +204,9 @@ impl LeaseSender {
 
     fn handle_clock(&mut self, time: Option<LeaseTime>, received: Instant) {
         if let Some(LeaseTime(micros)) = time {
+            if self.clock.is_none_or(|last| received - last.received >= YOUTH) {
+                self.answering_since = received;
+            }
             self.clock = Some(Reading { time: Duration::from_micros(micros), received });
         }
     }
@@ -234,7 +241,7 @@ impl LeaseSender {
             Err(CallError::Refused(Refusal::Overtaken { sender, now: time, .. })) => {
                 self.handle_clock(Some(time), now);
                 self.queue.update(sent.writer, config, |it| {
-                    it.writer.handle_overtaken(sent.request_id, sender, now)
+                    it.writer.handle_overtaken(sent.request_id, sender, self.answering_since, now)
                 });
                 Reply::Refused
             }

@@ -347,7 +347,13 @@ impl<T> Writer<T> {
     }
 
     /// The primary has refused a request, since `sender` has reached it by another way (S25). Its reply follows.
-    pub fn handle_overtaken(&mut self, request_id: RequestId, sender: SenderId, now: Instant) {
+    pub fn handle_overtaken(
+        &mut self,
+        request_id: RequestId,
+        sender: SenderId,
+        answering_since: Instant,
+        now: Instant,
+    ) {
         // What follows a refused request is sent again with it, and would be refused for the same cause.
         let Some(index) =
             request_id.0.checked_sub(self.first_request_id).filter(|_| !self.has_failed_request)
@@ -355,7 +361,8 @@ impl<T> Writer<T> {
             return;
         };
         let places = self.inflight[index as usize].places.start..self.outstanding().end;
-        self.parallel_senders.handle_overtaken(requests_in(&self.records, self.oldest, &places), sender, now);
+        let requests = requests_in(&self.records, self.oldest, &places);
+        self.parallel_senders.handle_overtaken(requests, sender, answering_since, now);
     }
 
     /// Whether it will resend from its oldest record, once its requests have their replies.

@@ -18,7 +18,7 @@ use crate::Error;
 /// The most requests that share a pack, or begin in one append before its last pack. Their fence then fits in a message.
 pub const REQUESTS_MAX: usize = 256;
 /// A request that is younger than this is taken to have no successor, where no primary can say.
-const YOUTH: Duration = Duration::from_secs(1);
+pub const YOUTH: Duration = Duration::from_secs(1);
 /// A sender's own late batches may overtake its request once or twice.
 const REDATINGS_MAX: u32 = 3;
 const PARALLEL_SENDERS_MAX: usize = 256;
@@ -61,7 +61,7 @@ impl ParallelSenders {
                 // A primary knows nothing of what was appended before its lease.
                 let date = by_primary(state.date);
                 let may_be_abandoned = request.may_be_abandoned(state, now);
-                if may_be_abandoned && date.is_none() && now - state.date >= YOUTH {
+                if may_be_abandoned && date.is_none() && now - state.date.max(state.born) >= YOUTH {
                     runtime::cover("a gateway drops a batch that no primary can vouch for");
                     state.deadline = state.deadline.min(now);
                 }
@@ -80,11 +80,13 @@ impl ParallelSenders {
         Ok(clock.map(|_| fence))
     }
 
-    /// A primary has refused an append of these requests, since `sender` had reached it by another way.
+    /// A primary has refused an append of these requests, since `sender` had reached it by another way. It has answered at
+    /// least once in each [`YOUTH`] since `answering_since`, and a request doesn't age while it only waits its turn.
     pub fn handle_overtaken<'a>(
         &mut self,
         requests: impl Iterator<Item = &'a RelayedRequest>,
         sender: SenderId,
+        answering_since: Instant,
         now: Instant,
     ) {
         let mut is_parallel = false;
@@ -95,7 +97,7 @@ impl ParallelSenders {
             }
             seen.push(request);
             let state = &mut *request.0.state.lock();
-            if request.may_be_abandoned(state, now) || now - state.date >= YOUTH {
+            if request.may_be_abandoned(state, now) || answering_since - state.date >= YOUTH {
                 runtime::cover("a primary refuses a batch that has been overtaken");
                 state.deadline = state.deadline.min(now);
             } else {

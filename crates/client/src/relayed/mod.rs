@@ -35,6 +35,8 @@ struct Request {
 struct State {
     /// Its sender hadn't gone on to later requests by then.
     date: Instant,
+    /// Where no primary can say whether it has been overtaken, its age counts from this, if that is after its date.
+    born: Instant,
     deadline: Instant,
     /// Each change that is made in time puts the deadline off, as far as this.
     deadline_max: Instant,
@@ -64,7 +66,8 @@ impl RelayedRequest {
         date: Instant,
         deadline: Instant,
     ) -> Self {
-        let state = State { date, deadline, deadline_max: deadline, has_hung_up: false, redatings: 0 };
+        let state =
+            State { date, born: date, deadline, deadline_max: deadline, has_hung_up: false, redatings: 0 };
         Self(Arc::new(Request { absences, sender, state: Mutex::new(state) }))
     }
 
@@ -98,6 +101,14 @@ impl RelayedRequest {
     /// Its sender has closed the connection. Its records are still stored if that is sure to keep their order.
     pub fn handle_hang_up(&self) {
         self.0.state.lock().has_hung_up = true;
+    }
+
+    /// Its sender awaits no answer, so it will never send this again, and goes elsewhere only when it is sent there. Unless a
+    /// primary knows better, this is then taken for new until it has waited here for [`PATIENCE`](Self::PATIENCE).
+    pub fn handle_unawaited(&self) {
+        if let Some(absences) = &self.0.absences {
+            self.0.state.lock().born = absences.earliest_connect() + (Self::PATIENCE - appends::YOUTH);
+        }
     }
 
     /// More of it has just arrived, so its sender was still there, unless that has been waiting for this gateway.

@@ -214,7 +214,9 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                 let sender = batch.producer.is_none().then(|| context.sender());
                 let request =
                     RelayedRequest::new(&context.broker.registry.absences, sender, context.date, deadline);
-                if sender.is_some() && wants_response {
+                if !wants_response {
+                    request.handle_unawaited();
+                } else if sender.is_some() {
                     awaited.0.push(request.clone());
                 }
                 let (answer, outcome) = oneshot::channel();

@@ -4,12 +4,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::Client;
+use client::{Absences, Client, NewRecord, RelayedRequest};
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::DeleteTopicsRequest;
 use protocol::level::Level;
+use protocol::messages::fences::SenderId;
 use runtime::sleep;
-use tallyfs_sim::{Cluster, KafkaClaim, Node, Stop};
+use tallyfs_sim::{Cluster, KafkaClaim, Node, Settings, Stop, Story};
 
 use crate::hidden_losses::story::{PATH, SECOND};
 use crate::kafka_calls::{deletion_below, outcome, topic, write_each};
@@ -272,4 +273,66 @@ fn senders_that_look_alike_use_two_gateways_at_once_with_no_error() {
         futures::join!(go_on_through(&mut near, &near_text), go_on_through(&mut far, &far_text));
         expect_in_the_end(&client, &"a".repeat(320)).await;
     });
+}
+
+#[test]
+fn a_long_batch_is_stored_though_a_sender_that_looks_alike_uses_another_gateway_meanwhile() {
+    async fn relay(cluster: &Cluster, records: usize) {
+        let config = client::Config {
+            relays_appends: true,
+            wire_bytes: 1,
+            batch_bytes: 1,
+            pack_bytes: 1000,
+            ..Default::default()
+        };
+        let appender = Client::new(cluster.coordinator_addrs(), config).appender(PATH).await.unwrap();
+        let (absences, now) = (Absences::watch(), runtime::now());
+        let request = RelayedRequest::new(&absences, Some(SenderId(1)), now, now + 60 * SECOND);
+        let (value, mut acks) = (vec![b'a'; 900], Vec::new());
+        for _ in 0..records {
+            let room = appender.reserve(NewRecord::of(&value)).await.unwrap();
+            acks.push(appender.submit(room, NewRecord::of(&value), None, Some(&request)).unwrap());
+        }
+        futures::future::try_join_all(acks).await.expect("the batch is stored");
+    }
+    Story::on(Settings { clients: 1, ..Settings::plain(16 << 20) }).tell(async |cluster, client| {
+        write_each(&client, PATH, "a").await;
+        let (machine, held) = (&cluster.clients[0].machine, cluster.clone());
+        cluster.world.network().set_delay(machine, SECOND / 5);
+        let long = machine.spawn(async move { relay(&held, 200).await });
+        sleep(4 * SECOND).await;
+        relay(cluster, 1).await;
+        let overtaken = runtime::now();
+        long.await.unwrap();
+        assert!(overtaken.elapsed() > SECOND, "the long batch must outlast the other");
+        expect_in_the_end(&client, &"a".repeat(202)).await;
+    });
+}
+
+#[test]
+fn a_new_batch_that_awaits_no_answer_is_stored_after_an_outage_of_the_coordinators() {
+    for level in LEVELS {
+        tell_at(level, async |cluster, client, [mut gateway, _]| {
+            cluster.coordinators.iter().for_each(|node| node.machine.pause());
+            sleep(10 * SECOND).await;
+            cluster.coordinators.iter().for_each(|node| node.machine.resume());
+            sleep(8 * SECOND).await;
+            gateway.0.send(&gateway.0.produce_request(plain("a")).with_acks(0)).await.unwrap();
+            expect_in_the_end(&client, "a").await;
+        });
+    }
+}
+
+#[test]
+fn a_batch_that_awaits_no_answer_is_stored_after_a_pause_that_sends_no_client_elsewhere() {
+    for level in LEVELS {
+        tell_at(level, async |cluster, client, [mut gateway, _]| {
+            sleep(SECOND).await;
+            cluster.clients[0].machine.pause();
+            gateway.0.send(&gateway.0.produce_request(plain("a")).with_acks(0)).await.unwrap();
+            sleep(SECOND * 3 / 2).await;
+            cluster.clients[0].machine.resume();
+            expect_in_the_end(&client, "a").await;
+        });
+    }
 }
