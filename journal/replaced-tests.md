@@ -3362,6 +3362,10 @@ An independent review judged these, and the readers that passed a trim, as follo
 
 `test_a_job_over_a_directorys_snapshot_ignores_a_nearer_one_of_that_name` took two such snapshots, which [is now refused](bugs/W1293-a-snapshot-shadowed-another.md). It asserts the refusal, and then the same records as before.
 The catalog's tests have the pairs that an earlier release took.
+
+An independent review found it as strict for new snapshots. It no longer reads a directory's splits beside a nearer snapshot of that name, and the catalog's test only resolves one file. On a pair that 0.4.0 took, those splits gave the right records on real processes.
+It also found the rewritten mutant `send-changes-after-a-lost-reply` to be the same mistake as before, by reading it.
+
 ## The five minutes after a late seal
 
 Two tests in `catalog/expiry.rs` demanded that the log refuse retention for at least five minutes after a late seal, which was [a bug](bugs/H1323-a-short-wait-suspended-retention.md). They now run at level 3, with the same steps and figures, since old logs must replay as they did.

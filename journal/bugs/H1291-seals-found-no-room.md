@@ -8,4 +8,5 @@
 - **Not chosen.** The first report proposed to judge resends against a seal whose mark has been raised. But the files that failed had a dead primary, whose mark can't be raised at all, and a seal that is cut at its mark was settled already.
   Adding the open chunks to the reserve would make small disks full far earlier.
 - **What is left.** If the open chunks of dead primaries don't fit in the reserves either, their readers still wait for space or for a server. With 2 GiB and chunks of 64 MiB, each disk has room for about fourteen whole ones.
+  The first test's case still comes to that, which is [H1510](H1510-dead-primaries-outgrow-the-reserves.md).
 - **Tests.** `a_seal_from_disks_that_are_low_on_space_is_finished_in_their_reserve`, `a_dead_primarys_last_records_are_read_though_every_disk_is_low_on_space`.

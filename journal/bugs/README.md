@@ -543,11 +543,13 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [BH17](BH17-repair-paid-an-old-debt.md) | Fixed | Repair stood still after its limit had been lowered and raised |
 | [S2848](S2848-registrations-in-step-with-searches.md) | Fixed | Registrations never reached two of three live coordinators |
 | [S7200246](S7200246-a-bad-sector-beneath-an-extent.md) | Fixed in the checker | A bad sector that no read reaches |
-| [H1291](H1291-seals-found-no-room.md) | Fixed | A seal that found no room hid acknowledged records from readers |
+| [H1291](H1291-seals-found-no-room.md) | Partly open | A seal that found no room hid acknowledged records from readers |
+| [H1510](H1510-dead-primaries-outgrow-the-reserves.md) | **Open** | Readers still wait when the chunks of dead primaries outgrow the reserves |
 | [H1292](H1292-a-stop-during-a-removal.md) | Fixed | A stop during a removal made the next start rewrite the whole disk |
 | [H1295](H1295-a-snapshot-ended-in-a-void.md) | Fixed | A snapshot that ended within a void was read for ever |
 | [H1296](H1296-copies-to-a-cut-off-rack.md) | Partly open | Copies went to a rack that was cut off, and never to a server under maintenance |
 | [H1430](H1430-a-slow-leader-kept-leading.md) | Fixed | A leader that couldn't keep up kept leading |
+| [H1511](H1511-long-stalls-count-once.md) | **Open** | A leader that stalls for long stretches keeps leading |
 | [H1431](H1431-a-late-heartbeat-made-the-next-larger.md) | Fixed | A late heartbeat made the next one larger |
 | [H1432](H1432-a-late-leader-blamed-servers.md) | Fixed | A leader blamed servers for its own lateness |
 | [H1386](H1386-a-cursor-outgrew-the-url.md) | Fixed | The gateway refused its own cursor of a large directory |

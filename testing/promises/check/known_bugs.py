@@ -11,6 +11,7 @@ BREAKS = {
     "H970": [12, 186], "L803": [187],
     "W440": [135, 138], "W1378": [213], "W920": [135],
     "W1352": [234], "W1353": [129],
+    "H1510": [12, 77], "H1511": [196],
     "X10": [89], "X11": [89], "X1031": [156],
 }
 # The known issues that have no bug's file. Each counts until it is taken out of here.

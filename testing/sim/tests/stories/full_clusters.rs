@@ -156,3 +156,34 @@ fn seals_and_repair_do_without_a_rack_that_only_the_leader_can_reach() {
         await_repair(client, is_whole).await;
     });
 }
+
+/// Kills the primary of a chunk of 180 KiB, while each disk that could take a copy of it has `free_bytes`.
+fn read_a_dead_primarys_chunk(free_bytes: u64) {
+    tell(of_servers(6), async move |cluster, client| {
+        let appender = client.appender(PATH).await.unwrap();
+        let send = async |bytes| cluster.append(&appender, vec![7; bytes].into()).await.unwrap();
+        for _ in 0..9 {
+            send(20 << 10).await.await.unwrap();
+        }
+        let replicas = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
+        let others = cluster.servers.iter().filter(|it| replicas.iter().all(|other| other.addr != it.addr));
+        others.for_each(|server| leave_free(server, Some(free_bytes)));
+        sleep(8 * SECOND).await;
+        send(100).await.await.unwrap();
+        replicas[0].stop(Stop::PowerCut);
+        sleep(20 * SECOND).await;
+        let count = timeout(60 * SECOND, count_records(client, PATH)).await;
+        assert!(matches!(count, Ok(Ok(10))), "the acknowledged records can't be read: {count:?}");
+    });
+}
+
+#[test]
+fn a_dead_primarys_last_records_are_read_if_their_chunk_fits_in_a_reserve() {
+    read_a_dead_primarys_chunk(LOW_FREE_BYTES);
+}
+
+#[test]
+#[should_panic(expected = "the acknowledged records can't be read")] // Known bug H1510
+fn a_dead_primarys_last_records_are_read_though_no_disk_has_room_for_their_chunk() {
+    read_a_dead_primarys_chunk(100 << 10);
+}

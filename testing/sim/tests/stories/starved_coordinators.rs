@@ -171,3 +171,21 @@ fn a_member_that_left_for_slowness_does_not_win_the_next_election() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "it hasn't noticed that it is behind")] // Known bug H1511
+fn a_leader_that_is_stopped_for_half_of_every_half_second_notices_that_it_is_behind() {
+    sim_runtime::run(0, move |world| async move {
+        let cluster = Cluster::start(&world, Settings::plain(1 << 20)).await;
+        runtime::sleep(3 * SECOND).await;
+        let slow = cluster.leader();
+        for _ in 0..10 {
+            slow.machine.pause();
+            runtime::sleep(SECOND / 4).await;
+            slow.machine.resume();
+            runtime::sleep(SECOND / 4).await;
+        }
+        let has_noticed = world.coverage().contains_key("a leader compares its share of CPU with the others'");
+        assert!(has_noticed || cluster.leader().addr != slow.addr, "it hasn't noticed that it is behind");
+    });
+}
