@@ -185,7 +185,8 @@ fn a_leader_that_is_stopped_for_half_of_every_half_second_notices_that_it_is_beh
             slow.machine.resume();
             runtime::sleep(SECOND / 4).await;
         }
-        let has_noticed = world.coverage().contains_key("a leader compares its share of CPU with the others'");
+        let has_noticed =
+            world.coverage().contains_key("a leader compares its share of CPU with the others'");
         assert!(has_noticed || cluster.leader().addr != slow.addr, "it hasn't noticed that it is behind");
     });
 }
