@@ -10,7 +10,7 @@ use crate::level::Added;
 use crate::{Fingerprint, LogPosition, Rights};
 
 requests! {
-    1000: ReadLeaderClock => LeaderTime, |_| Somewhere(Rights::APPEND), reads 0;
+    1000: ReadLeaderClock => LeaderTime, |_| Somewhere(Rights::ANY), reads 0;
 }
 
 /// Asks for the time by which a relayed change is to expire.
