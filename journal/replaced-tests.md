@@ -3322,7 +3322,7 @@ The simulated network now delivers what is on its way when a connection without 
 An independent review found both replacements stricter, though the probe no longer counts the refused file's records, as the test does. The others only add the header, so none now sends what a shipper written for 0.4.0 would. The network only delivers more. But a producer that gives up first waits for its gateway to hang up, and none has `acks=0` or shares an id, so no seed reaches a hang-up that isn't seen, [H1500](bugs/H1500-a-long-batch-was-always-overtaken.md) or [L1501](bugs/L1501-a-new-batch-with-acks-0-was-dropped.md).
 ## Kafka's groups that skipped, as on Kafka
 
-These asserted a skip as right. This has had no independent check.
+These asserted a skip as right.
 
 | The story | It now demands |
 |---|---|
@@ -3333,6 +3333,11 @@ These asserted a skip as right. This has had no independent check.
 | `a_group_that_was_behind_when_its_topic_was_moved…` | That the reset comes from outside the group. A member's commit used to do |
 
 `a_group_begins_at_the_start_of_a_partition_that_a_native_writer_added_after_its_consumer` now waits for the older partition's record to be reported, since an unreported one counts as new.
+
+Two more changed with them. The simulator's client sends version 5 of JoinGroup in place of 4, so that a story can have a static member. And `only_the_last_file_with_records_gives_the_end`, in `kafka_ends.rs`, asserted that removing an empty file hides an earlier move, which is [W1401](bugs/W1401-a-group-passed-a-moved-topic.md). It now asserts that the move is remembered.
+
+An independent review found these as strict as before, with one gap: the story of level 1 no longer asserts anything before the upgrade is finalized. Version 5 adds only the instance's id, which the other members leave null, though the simulator no longer sends version 4.
+The flipped assertion is level 4's rule. Below that level `hiding_moves` gives the old values, and the logs of levels 2 and 3 replay as they did.
 
 ## A stop at a resend after a trim of a skipped lease
 

@@ -584,6 +584,9 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H1407](H1407-a-static-member-fenced-itself.md) | Fixed | A static member was fenced by its own restart |
 | [H1450](H1450-a-power-cut-stopped-small-clusters.md) | **Open** | A power cut that killed a server or two stopped a whole cluster, and still stops six |
 | [H1451](H1451-one-damaged-disk-held-up-a-seal.md) | Fixed | Lasting damage held up a seal that a sound disk could end |
+| [W1470](W1470-a-partition-with-no-commit-was-passed.md) | Fixed | A group passed a moved partition in which it had yet to commit |
+| [W1471](W1471-assign-lifts-a-stop.md) | **Open** | A consumer that uses `assign` lifts its group's stop |
+| [H1472](H1472-commits-refused-after-a-seek.md) | **Open** | After a seek, a gateway's restart stops a consumer's commits |
 | [X31](X31-unpaid-work-in-kafkas-port.md) | Fixed | One token could stall a gateway, or fill its memory, through Kafka's port |
 | [X32](X32-a-faulty-pack-stops-consumers.md) | Fixed | One faulty pack stops a partition's Kafka consumers |
 | [X33](X33-purged-records-on-an-idle-disk.md) | Fixed | Purged records stayed on an idle disk |

@@ -54,7 +54,6 @@ impl Catalog {
             } else if let Some((file, range)) = gone
                 && !self.is_serving_name(file)
                 && place_in(file).is_none()
-                && !note.partitions.contains(&file)
                 && *note.made < self.last_move_of(file)
             {
                 self.leave_offset(&mut left, name, range.base);

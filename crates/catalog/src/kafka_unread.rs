@@ -108,7 +108,7 @@ impl Catalog {
         }
     }
 
-    /// Notes where each group is in the partitions that a rename is about to take, even if it has only been given their starts.
+    /// Notes where each group is in the partitions that a rename is about to take. Where it has no offset, it has read nothing.
     pub(super) fn leave_offsets_in(&mut self, files: BTreeSet<FileId>, moving: FileId) {
         files.iter().for_each(|file| self.begin_forgotten_groups_of(*file));
         let topics = BTreeMap::from_iter(files.iter().flat_map(|file| self.possible_topics_of(*file)));
@@ -137,14 +137,8 @@ impl Catalog {
         let places = BTreeMap::from_iter(places);
         for name in notes {
             let Some(mut entry) = self.kafka_beginnings.remove(*name) else { continue };
-            let start = (!entry.value.partitions.contains(&file)).then(|| self.file_numbers(file).first);
-            if let Some(place) = places.get(name).copied().or(start) {
-                self.leave_offset(
-                    &mut entry.value.offsets_left,
-                    partition,
-                    range.base.saturating_add(place.0),
-                );
-            }
+            let place = places.get(name).copied().unwrap_or_else(|| self.file_numbers(file).first);
+            self.leave_offset(&mut entry.value.offsets_left, partition, range.base.saturating_add(place.0));
             self.kafka_beginnings.insert(*name, entry);
         }
         self.hand_over_leases_of(file);

@@ -13,6 +13,7 @@ BREAKS = {
     "W1352": [234], "W1353": [129],
     "H1510": [12, 77], "H1511": [196],
     "X10": [89], "X11": [89], "X1031": [156],
+    "W1471": [103, 124, 149], "H1472": [104],
 }
 # The known issues that have no bug's file. Each counts until it is taken out of here.
 UNFILED = {

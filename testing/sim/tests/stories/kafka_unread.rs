@@ -229,3 +229,57 @@ fn a_group_begins_at_the_start_of_a_partition_that_was_empty_but_had_a_lease() {
         assert_eq!(member.committed_on("0", 1).await, Ok(0), "the member would skip to the end");
     });
 }
+
+#[test]
+fn a_group_that_has_yet_to_commit_in_one_partition_of_a_moved_backlog_is_stopped() {
+    for (level, is_grown_again) in
+        [Level(3), Level::NEWEST].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        tell_at(level, async move |cluster, client, [mut gateway, _]| {
+            assert_eq!(gateway.grow("0", 2).await, Ok(()));
+            write_each(&client, "/queues/0/1", "unread").await;
+            sleep(5 * SECOND).await;
+            let mut member = Member::join(cluster).await;
+            assert_eq!(member.commit(0).await, None);
+            assert_eq!(member.committed_on("0", 1).await, Ok(-1));
+            client.ending_topics().rename(PATH, "/moved", false).await.unwrap();
+            write_each(&client, PATH, "x").await;
+            if is_grown_again {
+                assert_eq!(gateway.grow("0", 2).await, Ok(()));
+            }
+            sleep(5 * SECOND).await;
+            let answer = member.committed_on("0", is_grown_again.into()).await;
+            assert_eq!(answer, Err(PolicyViolation), "{level:?}, and grown again: {is_grown_again}");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the group passes unread records")] // Known bug W1471
+fn a_running_consumer_that_is_no_member_does_not_lift_the_stop_for_a_missing_partition() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        assert_eq!(gateway.grow("0", 2).await, Ok(()));
+        sleep(5 * SECOND).await;
+        let mut member = Member::join(cluster).await;
+        member.leave_as_outsider().await;
+        assert_eq!(member.commit(0).await, None);
+        write_each(&client, "/queues/0/1", "unread").await;
+        client.ending_topics().rename(PATH, "/moved", false).await.unwrap();
+        write_each(&client, PATH, "x").await;
+        sleep(5 * SECOND).await;
+        member.commit(NEXT + 1).await;
+        expect_stopped_until_a_seek(cluster, &client, NEXT).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "it knew of the seek")] // Known bug H1472
+fn a_consumer_that_is_no_member_and_began_after_a_seek_commits_at_its_next_gateway() {
+    tell_of_member(async |cluster, client, mut member| {
+        member.leave_as_outsider().await;
+        client.seek_consumer("group", PATH, Start::Beginning, true).await.unwrap();
+        assert_eq!(member.committed().await, Ok(0));
+        member.change_gateway(cluster).await;
+        assert_eq!(member.commit(3).await, None, "it knew of the seek");
+    });
+}
