@@ -3303,7 +3303,8 @@ These asserted [W1340](bugs/W1340-an-unstarted-reader-passed-a-trim.md) as right
 - `a_frame_that_is_trimmed_before_its_verdict_comes_is_trimmed_like_any_other`.
 ## Tests that took a directory's bugs for its rules
 
-These changed with [the ledger](one-ledger-for-a-directory.md). No seed, timing or fault changed, and they have had no independent check.
+These changed with [the ledger](one-ledger-for-a-directory.md). No seed, timing or fault changed, and an independent review found each as strict as before, apart from the bug that it no longer asserts.
+The one loss is the exact count of a cursor's places, which the story of a cursor's size replaces with a bound.
 
 | Test | What it asserted | Now |
 |---|---|---|

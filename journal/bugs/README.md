@@ -352,6 +352,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W1286](W1286-a-restore-forgot-a-give-up.md) | **Open** | A restore forgets a give-up, and readers then pass the lost record |
 | [W1287](W1287-a-stale-tail-after-a-restore.md) | **Open** | After a restore, a dead primary's unacknowledged tail takes offsets that were acknowledged |
 | [W1389](W1389-a-streams-path-was-the-directorys.md) | Fixed | A stream's `path` was the directory's for files that had been rotated out |
+| [W1494](W1494-a-replaced-worker-missed-its-successor.md) | **Open** | Below level 4, a replaced consumer goes on if its last file has gone |
 | [W1390](W1390-a-streams-since-ignored-later-files.md) | Fixed | A stream's `since` didn't apply to files that it found later |
 | [W1322](W1322-one-verdict-for-every-view.md) | Partly open | One verdict hid records from a file that lacked their first copies |
 
@@ -553,6 +554,10 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H1431](H1431-a-late-heartbeat-made-the-next-larger.md) | Fixed | A late heartbeat made the next one larger |
 | [H1432](H1432-a-late-leader-blamed-servers.md) | Fixed | A leader blamed servers for its own lateness |
 | [H1386](H1386-a-cursor-outgrew-the-url.md) | Fixed | The gateway refused its own cursor of a large directory |
+| [H1490](H1490-a-given-consumer-left-its-rotated-files.md) | Fixed | A directory's consumer stopped at a rotated file after `consumer give` |
+| [H1491](H1491-a-rename-stopped-a-new-consumer.md) | Fixed | A rename anywhere stopped a directory's new consumer at an old trim |
+| [H1492](H1492-a-directorys-consumer-could-not-be-removed.md) | Fixed | `consumer rm` refused some consumers of directories |
+| [H1493](H1493-rotated-files-held-up-a-consumer.md) | Fixed | Finished files that had been rotated out held up a directory's consumer |
 | [H1387](H1387-python-refused-directories.md) | Fixed | Python and HTTP refused directories where the manual offered them |
 | [H1391](H1391-a-stream-died-when-nothing-matched.md) | Fixed | A stream of a pattern died at a rotation |
 | [H1323](H1323-a-short-wait-suspended-retention.md) | Partly open | A restart of 8 s suspended retention until the disks were full |

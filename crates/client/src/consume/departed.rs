@@ -22,10 +22,12 @@ pub(super) struct Imported {
     pub first_partition_id: Option<ConsumerId>,
 }
 
+/// `earlier_mark` is from before this run asked for its `place`, so that a move since then isn't taken for a sign of an earlier run.
 pub(super) async fn import<S: Source>(
     plan: &Plan<S>,
     name: &ConsumerName,
     place: DirectoryPlace,
+    earlier_mark: u64,
 ) -> Result<Imported, Error> {
     let Plan { client, selection, .. } = plan;
     let listed = match selection.list(client).await {
@@ -66,7 +68,7 @@ pub(super) async fn import<S: Source>(
     }
     let first_partition = listed.iter().find(|it| selection.path.join("0").is_ok_and(|path| path == it.path));
     let state = first_partition.and_then(|it| states[&it.id].as_ref().ok()?.as_ref());
-    let has_run = seen_below.is_some() || began < page.remembered.end;
+    let has_run = seen_below.is_some() || began < earlier_mark;
     Ok(Imported { ledger, has_run, first_partition_id: state.map(|it| it.handle.id) })
 }
 

@@ -89,15 +89,19 @@ impl Client {
 
 async fn open_set(plan: Plan<FileConsumer>, home: &Home) -> Result<FileSet<FileConsumer>, Error> {
     let state = home.load().await?;
+    let mut earlier_mark = 0;
     let place = match state.clone() {
         Some(SetState { ledger: Some(saved), .. }) => {
             let look = plan.look(Some(saved.mark), false).await?;
             return FileSet::open(plan, ledger_of(saved), look, true).await;
         }
         Some(it) => it.inherited.unwrap_or(DirectoryPlace { began: it.handle.id.0, checked_below: 0 }),
-        None => home.named.advance_place(0).await?,
+        None => {
+            earlier_mark = plan.next_move().await?.unwrap_or_default();
+            home.named.advance_place(0).await?
+        }
     };
-    let imported = import(&plan, &home.named.name, place).await?;
+    let imported = import(&plan, &home.named.name, place, earlier_mark).await?;
     // Below level 4, another worker's unfinished first look passes for an earlier run.
     let has_begun = state.as_ref().map_or(imported.has_run, |it| {
         it.inherited.is_some() || imported.first_partition_id.is_some_and(|id| id < it.handle.id)

@@ -1,6 +1,6 @@
 //! Finding consumers by name, and opening, listing, moving and removing them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::level::Added;
 use protocol::messages::consumers::{
@@ -220,7 +220,8 @@ impl Client {
     }
 
     /// Gives a token the consumers of this name on a file, or on the files beneath a directory, and returns those files' paths.
-    /// It also gives the consumers of directories and patterns there, and returns their paths if no file has one.
+    /// It also gives the consumers of directories and patterns there, and returns their paths if no file has one. The same owner's
+    /// consumers on files that have been moved away go with them.
     /// Their places stay, and whoever ran them can commit nothing more. It takes `admin`, and is safe to repeat.
     /// It gives none if they belong to several tokens, not counting the caller's. One that has been given to `to` counts as its last owner's.
     pub async fn give_consumer(&self, name: &str, path: &str, to: TokenId) -> Result<Vec<String>, Error> {
@@ -232,7 +233,12 @@ impl Client {
         if paths.is_empty() && sets.is_empty() {
             return Err(Error::NoConsumer { name: name.to_owned(), path: parsed });
         }
-        self.check_one_owner(name, &parsed, &paths, &sets, to).await?;
+        let mut owners = self.check_one_owner(name, &parsed, &paths, &sets, to).await?;
+        owners.remove(&to);
+        if paths != [parsed.as_str()] {
+            // These go first, since a repeat learns their owner from the rest.
+            self.give_departed_consumers(name, &parsed, &sets, &owners, to).await?;
+        }
         self.give_set_consumers(name, &sets, to).await?;
         if paths.is_empty() {
             return Ok(sets.iter().map(|set| set.path.to_string()).collect());
@@ -250,7 +256,7 @@ impl Client {
         Ok(paths)
     }
 
-    /// Two tokens' consumers may have nothing in common but their name.
+    /// Two tokens' consumers may have nothing in common but their name. This gives the tokens that have them now.
     async fn check_one_owner(
         &self,
         name: &str,
@@ -258,11 +264,13 @@ impl Client {
         paths: &[String],
         sets: &[SetState],
         heir: TokenId,
-    ) -> Result<(), Error> {
+    ) -> Result<BTreeSet<TokenId>, Error> {
+        let mut present_owners = BTreeSet::from_iter(sets.iter().filter_map(|set| set.owner));
         let mut owners = BTreeMap::new();
         let mut takes_from_nobody = true;
         for path in paths {
             let Some(state) = NamedConsumer::new(self, name, path).await?.state().await? else { continue };
+            present_owners.extend(*state.owner);
             takes_from_nobody &= *state.owner == Some(heir) || *state.owner == self.token_id();
             let is_partition = path
                 .parse::<FilePath>()?
@@ -287,7 +295,7 @@ impl Client {
             }
         }
         if takes_from_nobody || owners.len() < 2 {
-            return Ok(());
+            return Ok(present_owners);
         }
         let owners =
             Vec::from_iter(owners.iter().map(|(owner, path)| format!("{owner} has or had that of {path}")));
@@ -301,7 +309,19 @@ impl Client {
     pub async fn remove_consumer(&self, name: &str, path: &str) -> Result<(), Error> {
         match NamedConsumer::new(self, name, path).await {
             Ok(named) => named.change(ConsumerChange::Remove).await.map(drop),
-            Err(error) => self.remove_set_consumer(name, Selection::instead_of(path, error)?).await,
+            Err(error) => {
+                let parsed = path.parse()?;
+                let selection = match Selection::instead_of(path, error) {
+                    // A directory's consumer outlives the directory.
+                    Err(Error::NotFound(_))
+                        if self.set_consumers(name, &parsed).await?.iter().any(|set| set.path == parsed) =>
+                    {
+                        Selection::beneath(parsed)
+                    }
+                    selection => selection?,
+                };
+                self.remove_set_consumer(name, selection).await
+            }
         }
     }
 }

@@ -17,6 +17,8 @@ use crate::{Client, Error, Gap, OnGap};
 const FILES_MAX: usize = 100_000;
 /// Each followed file has a long poll of its own.
 const FOLLOWED_FILES_MAX: usize = 4096;
+/// A leased file whose end takes longer to find is read instead.
+const LEASED_END_TIMEOUT: Duration = Duration::from_secs(2);
 const SEAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What one read of a selection does with every file.
@@ -166,15 +168,26 @@ impl<S: Source> Plan<S> {
 
     async fn ask_of_readable(&self, file: FileId, chunk_size: ChunkSize) -> Result<Answer, Error> {
         let client = &self.client;
-        if !client.call(&ListLeases { file }).await?.leases.is_empty() {
+        let is_leased = !client.call(&ListLeases { file }).await?.leases.is_empty();
+        let finding = async { client.end_number_of(client.open_for_reading(file, chunk_size).await?).await };
+        // A consumer reads one file at a time, so it mustn't spend a turn on each of hundreds that have nothing new.
+        let end = match is_leased {
+            false => Some(finding.await?),
+            // Below level 4, only such an opening tells a replaced worker that it has a successor.
+            true if self.consumer.is_some() && client.known_level().has(Feature::SetConsumers) => {
+                runtime::timeout(LEASED_END_TIMEOUT, Box::pin(finding)).await.ok().and_then(Result::ok)
+            }
+            true => None,
+        };
+        let Some(end) = end else {
             return Ok(Answer { ending: Ending::Leased, committed: None, refusal: None });
-        }
-        let end = client.end_number_of(client.open_for_reading(file, chunk_size).await?).await?;
+        };
         let mut committed = None;
         if let Some(name) = self.consumer.clone() {
             let state = client.call(&GetConsumer { added: Added, file, name }).await?;
             committed = Some(state.map(|it| it.place).unwrap_or_default());
         }
-        Ok(Answer { ending: Ending::Idle(end), committed, refusal: None })
+        let ending = if is_leased { Ending::LeasedAt(end) } else { Ending::Idle(end) };
+        Ok(Answer { ending, committed, refusal: None })
     }
 }

@@ -372,6 +372,58 @@ fn a_token_that_replaces_another_is_owed_the_same_files() {
 }
 
 #[test]
+fn a_consumer_that_is_given_to_another_token_takes_its_rotated_files_along() {
+    for level in [3, 4] {
+        story(level, true).tell(async |cluster, client| {
+            let [old, new] = [
+                cluster.create_token(Rights::READ, "/").await,
+                cluster.create_token(Rights::READ, "/").await,
+            ];
+            put(&client, "/d/1", "a").await;
+            put(&client, "/d/2", "b").await;
+            assert_eq!(consume(&cluster.client_of(old), "c", alone()).await.unwrap(), "a b");
+            mv(&client, "/d/1", "/rotated").await;
+            put(&client, "/rotated", "c").await;
+            client.give_consumer("c", "/d", new.id).await.unwrap();
+            assert_eq!(consume(&cluster.client_of(new), "c", alone()).await.unwrap(), "c");
+        });
+    }
+}
+
+#[test]
+fn a_new_consumer_begins_at_the_oldest_records_though_other_files_are_moved_as_it_starts() {
+    at_both_levels(async |cluster, client| {
+        put_and_trim(cluster, &client, "/d/1").await;
+        put(&client, "/x", "a").await;
+        let moving = async {
+            for nth in 0..20 {
+                let (from, to) = if nth % 2 == 0 { ("/x", "/y") } else { ("/y", "/x") };
+                mv(&client, from, to).await;
+            }
+        };
+        let (consumed, ()) = tokio::join!(consume(&client, "c", alone()), moving);
+        assert!(!consumed.unwrap().is_empty());
+    });
+}
+
+#[test]
+fn a_consumer_does_not_open_a_rotated_file_that_has_a_lease_and_nothing_new() {
+    story(4, false).tell(async |_, client| {
+        put(&client, "/d/1", "a").await;
+        assert_eq!(consume(&client, "c", alone()).await.unwrap(), "a");
+        mv(&client, "/d/1", "/rotated").await;
+        // Opening the file would fence this.
+        let options = ConsumeOptions { follow: true, ..alone() };
+        let mut witness = client.consume_files("c", "/rotated", options).await.unwrap();
+        assert_eq!(consume(&client, "c", alone()).await.unwrap(), "");
+        put(&client, "/rotated", "b").await;
+        assert_eq!(finish(&mut witness).await.unwrap(), "b");
+        put(&client, "/rotated", "c").await;
+        assert_eq!(consume(&client, "c", alone()).await.unwrap(), "c");
+    });
+}
+
+#[test]
 fn a_replaced_worker_stops_and_leaves_new_files_to_its_successor() {
     at_both_levels(async |_, client| {
         put(&client, "/d/1", "a").await;
@@ -387,6 +439,31 @@ fn a_replaced_worker_stops_and_leaves_new_files_to_its_successor() {
         assert_eq!(*finish(&mut old).await.unwrap_err().cause(), Error::Fenced);
         put(&client, "/d/2", "c").await;
         assert_eq!(finish(&mut new).await.unwrap(), "c");
+    });
+}
+
+#[test]
+fn a_replaced_worker_stops_though_its_last_file_has_gone() {
+    replace_worker_of_empty_directory(4);
+}
+
+#[test]
+#[should_panic(expected = "the replaced worker goes on")] // Known bug W1494
+fn a_replaced_worker_stops_though_its_last_file_has_gone_before_the_upgrade_is_finalized() {
+    replace_worker_of_empty_directory(3);
+}
+
+fn replace_worker_of_empty_directory(level: u8) {
+    story(level, false).tell(async |_, client| {
+        put(&client, "/d/1", "a").await;
+        let start = async || {
+            client.consume_files("c", "/d", ConsumeOptions { follow: true, ..alone() }).await.unwrap()
+        };
+        let mut old = start().await;
+        assert_eq!(finish(&mut old).await.unwrap(), "a");
+        client.remove("/d/1", false).await.unwrap();
+        let _new = start().await;
+        assert!(finish(&mut old).await.is_err(), "the replaced worker goes on");
     });
 }
 
@@ -427,6 +504,22 @@ fn a_consumer_that_is_removed_from_its_directory_begins_afresh() {
         client.remove_consumer("c", "/d").await.unwrap();
         assert!(matches!(client.remove_consumer("c", "/d").await, Err(Error::NoConsumer { .. })));
         assert_eq!(consume(&client, "c", alone()).await.unwrap(), "a");
+    });
+}
+
+#[test]
+fn a_consumer_can_be_removed_after_its_directory_or_if_it_last_ran_before_the_upgrade() {
+    story(3, false).tell(async |cluster, client| {
+        put_and_trim(cluster, &client, "/d/1").await;
+        let all = consume(&client, "c", alone()).await.unwrap();
+        cluster.finalize().await.unwrap();
+        sleep(5 * SECOND).await;
+        client.remove_consumer("c", "/d").await.unwrap();
+        assert_eq!(consume(&client, "c", alone()).await.unwrap(), all);
+
+        client.remove("/d", true).await.unwrap();
+        client.remove_consumer("c", "/d").await.unwrap();
+        assert!(matches!(client.remove_consumer("c", "/d").await, Err(Error::NotFound(_))));
     });
 }
 

@@ -64,6 +64,8 @@ pub struct Question {
 pub enum Ending {
     /// It can be read, and may be growing.
     Leased,
+    /// The same, and this number follows every record that has been acknowledged so far.
+    LeasedAt(RecordNumber),
     /// It can be read, and has no lease. This number follows its last record.
     Idle(RecordNumber),
     /// It has been removed, or is beyond the token's path. Its end may rise until it `is_final`.
@@ -164,7 +166,8 @@ impl<P: Clone> Ledger<P> {
             return Ok(Verdict::AskAgain);
         }
         match ending {
-            Ending::Leased => return Ok(Verdict::Read),
+            Ending::LeasedAt(end) if end == account.done => return Ok(Verdict::Rest),
+            Ending::Leased | Ending::LeasedAt(_) => return Ok(Verdict::Read),
             Ending::Idle(end) if account.done < end => return Ok(Verdict::Read),
             Ending::Idle(_) if !question.is_old => return Ok(Verdict::Rest),
             Ending::OutOfReach { end, is_final: false } if end <= account.done => return Ok(Verdict::Rest),
