@@ -300,7 +300,7 @@ def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expe
     released.run("accept-loss", "--yes")
     assert released.json("upgrade", "status")["finalized"] == is_finalized
     assert "--resume tokens" in released.attempt("ls", "--token", expected["tokens"]["admin"]).stderr
-    for suspended in ["tokens", "retention", "trash"]:
+    for suspended in ["tokens", "retention", "trash"] + ["groups"] * is_finalized:
         released.run("accept-loss", "--resume", suspended, "--yes")
 
     undelete_trash(released, expected)
