@@ -135,7 +135,12 @@ impl Leader {
         alarms.add_late_replicas(catalog, registry);
         alarms.outages.extend(self.judging.alarms(catalog));
         alarms.add_quotas(catalog);
-        alarms.warnings.extend(catalog.suspended().map(|what| describe_suspended(what, catalog.level())));
+        for what in catalog.suspended() {
+            // Such a group only reads records again, which is no cause for alarm.
+            let is_notice = matches!(what, protocol::messages::recovery::Suspended::Groups(_));
+            let sentences = if is_notice { &mut alarms.notices } else { &mut alarms.warnings };
+            sentences.push(describe_suspended(what, catalog.level()));
+        }
         alarms.add_chunks(replication);
         alarms.add_racks(catalog, replication);
         alarms.add_servers(catalog, registry, now, runtime::wall_time());

@@ -15,6 +15,7 @@ use protocol::messages::housekeeping::EmptyTrash;
 use protocol::messages::layout::AwaitLease;
 use protocol::messages::quotas::GetQuotas;
 use protocol::messages::relay::{Hop, Relayed, can_be_relayed};
+use protocol::messages::set_consumers::{ChangeSetConsumer, GetSetConsumer, SetChange};
 use protocol::{Addr, FileId, FilePath, Lease, Refusal, Request, Token, TokenKey, Version};
 use rpc::{CallError, Identity, Pool};
 use tokio::task::JoinSet;
@@ -29,6 +30,8 @@ const PAGE_ENTRIES: usize = 1000;
 const CONNECTIONS: usize = 16;
 /// How long a flood may overrun, while it waits for a first grant of each kind of request.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(120);
+const SETS_REMOVED_AT_ONCE: usize = 64;
+pub const SET_CONSUMER: &str = "pool";
 const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -45,6 +48,8 @@ pub struct Attacker {
     pub data: (FilePath, Lease),
     /// The latest lease of that file.
     pub lease: Mutex<Lease>,
+    /// Where the flood has asked for a directory's consumer.
+    pub set_paths: Mutex<Vec<FilePath>>,
     /// The files in [`FULL_PAGE`].
     pub files: Vec<FileId>,
     client: Client,
@@ -110,6 +115,7 @@ impl Attacker {
             directory,
             data: (path.parse()?, lease.clone()),
             lease: Mutex::new(lease),
+            set_paths: Mutex::default(),
             files,
             client,
             operator: operator.client.clone(),
@@ -171,9 +177,9 @@ impl Attacker {
 
     /// Hangs up, and destroys what the flood made, so that the next has the token's whole quota.
     pub async fn clean_up(self: Arc<Self>) -> Result<()> {
-        let Self { client, operator, directory, key, .. } =
+        let Self { client, operator, directory, key, set_paths, .. } =
             Arc::into_inner(self).expect("the flood has ended");
-        let began = runtime::now();
+        let (began, set_paths) = (runtime::now(), set_paths.into_inner());
         loop {
             ensure!(
                 began.elapsed() < CLEAN_UP_TIMEOUT,
@@ -186,6 +192,10 @@ impl Attacker {
             // Snapshots outlive their files. A removal that was still on its way may come first.
             let snapshots = client.list_snapshots(DIRECTORY).await?;
             join_all(snapshots.iter().map(|it| client.remove_snapshot_exactly(it))).await;
+            // So do directories' consumers.
+            for paths in set_paths.chunks(SETS_REMOVED_AT_ONCE) {
+                join_all(paths.iter().map(|path| remove_set_consumer(&client, path))).await;
+            }
             client.empty_trash(DIRECTORY, &client.list_trash(DIRECTORY).await?).await?;
             // Even this frees some more of what is being purged.
             client.change(&EmptyTrash { within: DIRECTORY.parse()?, entries: Vec::new() }).await?;
@@ -195,6 +205,16 @@ impl Attacker {
             }
         }
     }
+}
+
+async fn remove_set_consumer(client: &Client, path: &FilePath) -> Result<()> {
+    let (added, path, name) = (protocol::level::Added, path.clone(), SET_CONSUMER.parse()?);
+    let request = GetSetConsumer { added, path, name, wants_ledger: false };
+    let Some(state) = client.call(&request).await? else { return Ok(()) };
+    let (GetSetConsumer { path, name, .. }, nonce) = (request, protocol::Nonce(runtime::random()));
+    let (seen, change) = (Some(state.handle.epoch), SetChange::Remove);
+    client.call(&ChangeSetConsumer { added, nonce, path, name, seen, change }).await?;
+    Ok(())
 }
 
 impl Sender {

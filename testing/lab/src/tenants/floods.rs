@@ -162,7 +162,9 @@ pub fn all() -> Result<Vec<Flood>> {
         ListSetConsumers => it.call(ListSetConsumers { added: Added, path: path(FULL_PAGE), name: "pool".parse().ok()? }).await;
         ChangeSetConsumer => {
             let change = SetChange::Open { is_shared: false };
-            it.call(ChangeSetConsumer { added: Added, nonce: nonce(), path: it.new_path(), name: "pool".parse().ok()?, seen: None, change }).await
+            let path = it.new_path();
+            it.attacker.set_paths.lock().push(path.clone());
+            it.call(ChangeSetConsumer { added: Added, nonce: nonce(), path, name: super::attacker::SET_CONSUMER.parse().ok()?, seen: None, change }).await
         };
         ChangeConsumer => open_consumer(it, &nonce().to_string(), false).await;
         ClaimRange => claim(it).await;
