@@ -55,5 +55,5 @@ Every gateway and server gets the same bytes at the same times in both runs. The
 
 A native append has one more byte each way. A gateway's first append to a lease takes one more round trip, and each change one more to the leader.
 A change fails if the leader is away for 3 s, and a quiet connection's first change after a lapse closes it. A batch that isn't idempotent may fail if it waits for a lease through a lapse, and the others in its HTTP appender then get 503 too.
-For half a second after a gateway's pause of a second or more, HTTP's batches may get 503. Below level 4, a pause of 3 s drops the batches with `acks=0` that have waited for it.
+For half a second after a gateway's pause of a second or more, HTTP's batches may get 503. So may one that has waited for over a second through a fault, if its shipper uses two gateways or shares an address. Batches with `acks=0` [can be dropped](bugs/L1502-acks-0-through-an-outage.md).
 One client's producers that aren't idempotent share a lease of a wide topic.

@@ -51,6 +51,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L1300](L1300-a-late-admin-request.md) | Fixed | A late admin request deleted records that were produced after its retry |
 | [L1302](L1302-numbers-without-an-epoch.md) | Fixed | A numbered batch with no epoch got 200 and wasn't stored |
 | [L1501](L1501-a-new-batch-with-acks-0-was-dropped.md) | Fixed | A healthy gateway dropped a new batch with `acks=0` |
+| [L1502](L1502-acks-0-through-an-outage.md) | **Open** | Batches with `acks=0` that wait through an outage are dropped |
 | [L45](L45-a-table-mended-wrongly.md) | Fixed | A table of the log could be mended to a shorter extent |
 | [L50](L50-a-lease-copy-lacked-a-verified-frame.md) | Fixed | The copy of an unsealed lease lacked a frame that a replica had verified |
 | [L51](L51-a-lease-copy-was-listed-though-it-failed.md) | Fixed | The copy of an unsealed lease was listed though it had failed |

@@ -336,3 +336,15 @@ fn a_batch_that_awaits_no_answer_is_stored_after_a_pause_that_sends_no_client_el
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "left: \"\"")] // Known bug L1502
+fn a_batch_that_awaits_no_answer_is_stored_after_waiting_for_a_lease_through_an_outage() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        cluster.coordinators.iter().for_each(|node| node.machine.pause());
+        gateway.0.send(&gateway.0.produce_request(plain("a")).with_acks(0)).await.unwrap();
+        sleep(8 * SECOND).await;
+        cluster.coordinators.iter().for_each(|node| node.machine.resume());
+        expect_in_the_end(&client, "a").await;
+    });
+}
