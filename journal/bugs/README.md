@@ -215,6 +215,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W1301](W1301-a-late-batch.md) | Fixed | A batch that its sender had given up on was stored after later ones |
 | [W1303](W1303-a-stored-batch-got-404.md) | Fixed | A stored batch's retry got 404 after a `mv` |
 | [W1304](W1304-a-batch-held-before-its-gateway.md) | **Open** | A request that is held up before it reaches its gateway can act after later ones |
+| [W1503](W1503-a-late-batch-in-a-moved-lease.md) | **Open** | A late batch is stored in a lease that moved for its gateway |
 | [W325](W325-a-late-request-for-an-epoch.md) | Fixed | A late request for an epoch fenced the only running shipper |
 | [W326](W326-otlp-changed-doubles.md) | Fixed | OTLP's JSON changed one double in nine |
 | [W327](W327-tombstones-and-timestamps-in-a-copy.md) | Fixed | A tombstone read as an empty value, and a copy in JSON lost timestamps |

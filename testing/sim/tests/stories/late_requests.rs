@@ -131,6 +131,8 @@ fn a_batch_that_its_sender_gave_up_on_early_is_not_stored_after_a_later_one() {
         tell(async move |cluster, client, [mut gateway, mut other]| {
             assert_eq!(gateway.produce(plain("a")).await, at(0));
             cut_from(cluster, &cluster.servers);
+            // So its gateway can't have the lease moved, which the next story is about.
+            cut_from(cluster, &cluster.coordinators);
             gateway.send(plain("b")).await;
             sleep(SECOND / 10).await;
             if is_killed {
@@ -139,10 +141,31 @@ fn a_batch_that_its_sender_gave_up_on_early_is_not_stored_after_a_later_one() {
                 sleep(SECOND).await;
             }
             go_on_through(&mut other, "bc").await;
-            cluster.world.network().heal();
+            let (network, machine) = (cluster.world.network(), &cluster.clients[0].machine);
+            cluster
+                .servers
+                .iter()
+                .for_each(|it| network.heal_link_with_back_off(machine, &it.machine, SECOND / 100));
+            sleep(SECOND / 2).await;
+            network.heal();
             expect_in_the_end(&client, "abc").await;
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "\"abcb\"")] // Known bug W1503
+fn a_batch_that_its_sender_gave_up_on_is_not_stored_in_a_lease_that_moved_for_its_gateway() {
+    tell(async |cluster, client, [mut gateway, mut other]| {
+        assert_eq!(gateway.produce(plain("a")).await, at(0));
+        cut_from(cluster, &cluster.servers);
+        gateway.send(plain("b")).await;
+        sleep(SECOND / 10).await;
+        go_on_through(&mut other, "bc").await;
+        sleep(3 * SECOND).await;
+        cluster.world.network().heal();
+        expect_in_the_end(&client, "abc").await;
+    });
 }
 
 #[test]
@@ -338,13 +361,14 @@ fn a_batch_that_awaits_no_answer_is_stored_after_a_pause_that_sends_no_client_el
 }
 
 #[test]
-#[should_panic(expected = "left: \"\"")] // Known bug L1502
-fn a_batch_that_awaits_no_answer_is_stored_after_waiting_for_a_lease_through_an_outage() {
-    tell(async |cluster, client, [mut gateway, _]| {
-        cluster.coordinators.iter().for_each(|node| node.machine.pause());
-        gateway.0.send(&gateway.0.produce_request(plain("a")).with_acks(0)).await.unwrap();
-        sleep(8 * SECOND).await;
-        cluster.coordinators.iter().for_each(|node| node.machine.resume());
-        expect_in_the_end(&client, "a").await;
+#[should_panic(expected = "left: \"a\"")] // Known bug L1502
+fn a_batch_that_awaits_no_answer_is_stored_after_a_long_pause_if_nothing_has_followed_it() {
+    tell_at(Level(3), async |cluster, client, [mut gateway, _]| {
+        assert_eq!(gateway.produce(plain("a")).await, at(0));
+        cluster.clients[0].machine.pause();
+        gateway.0.send(&gateway.0.produce_request(plain("b")).with_acks(0)).await.unwrap();
+        sleep(4 * SECOND).await;
+        cluster.clients[0].machine.resume();
+        expect_in_the_end(&client, "ab").await;
     });
 }
