@@ -216,6 +216,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Fuzzing](fuzzing.md): how long each target has run, what it reaches, and the three bugs that were found.
 - [Rereading after a restart](rereading-after-a-restart.md): one piece on the drive at a time, and no scrubbing during a seal.
 - [What the limits cost](cost-of-the-limits.md): alternating runs against `15503e8`.
+- [What the fixes of 0.5.0 cost](cost-of-the-0.5.0-fixes.md): alternating runs against 0.4.0 of the main job, a slow leader, a lone append and a kill.
 - [One disk, with wide files](one-disk-with-wide-files.md): every workload of `scripts/bench` against `15503e8`, and what was slower.
 
 ## The code itself

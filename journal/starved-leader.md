@@ -71,4 +71,4 @@ These are single runs of an unoptimised build, with five coordinators on two cor
 | All run for 50% of the time, for 25 s | No election |
 | All share their cores with 16 busy loops, for 30 s | No election |
 
-The comparison with 0.4.0 under 10,000 clients has not been made: its one attempt ran out of time while building.
+[Under 10,000 clients](cost-of-the-0.5.0-fixes.md#a-slow-leader-and-a-racks-death), a release build had a new leader after 2.7 to 3.4 s, and 0.4.0 after 8.4 to 17.1 s. Those runs didn't measure the rate of appends.
