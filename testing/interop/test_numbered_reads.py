@@ -5,6 +5,7 @@ import gzip
 import json
 import pickle
 import time
+import uuid
 import zlib
 
 import pyarrow
@@ -23,7 +24,7 @@ def fs(cluster):
 @pytest.fixture(scope="module")
 def wide(fs):
     """A wide file of several chunks, and its records in the order of their numbers."""
-    path = "/numbered/wide"
+    path = f"/numbered/wide-{uuid.uuid4().hex}"  # A worker may come back to this module, on the same cluster.
     fs.appender(path).close()
     fs.set_width_limits(path, min=3)
     for writer in range(10):

@@ -249,7 +249,7 @@ fn a_secured_cluster_under_load_rolls_from_the_previous_release_and_back_and_for
     let [.., finalize] = &guide();
     site.script(finalize).run().ok();
     let [from_old, from_new] = pipes;
-    assert_old_clients_are_told_to_upgrade(&login, old, from_old, from_new.follower);
+    assert_old_clients_are_told_to_upgrade(&mut site, old, from_old, from_new.follower);
     site.force_snapshots();
     assert_old_nodes_refuse_their_directories(&mut site, old);
     assert_an_old_gateway_has_shippers_retry(&mut site, old);
@@ -275,21 +275,29 @@ fn a_secured_cluster_under_load_rolls_from_the_previous_release_and_back_and_for
 }
 
 fn assert_old_clients_are_told_to_upgrade(
-    login: &Login,
+    site: &mut Site,
     old: &Path,
     mut from_old: Pipe,
     old_follower: Running,
 ) {
+    let login = site.login.clone();
     login.run(old, "cat /from-old --timeout 2s").run().fails(3, UPGRADE);
     login.run(old, "append /from-old --timeout 2s").feed("refused\n").fails(3, UPGRADE);
 
-    // A running writer goes on until its lease is handed over. What it was told by then must be true.
+    // A running writer goes on until its lease is handed over, which a restart of one of its servers brings about. What it
+    // was told by then must be true.
+    let nodes = site.cluster.plan().nodes.clone();
+    let mut servers = nodes.iter().enumerate().filter(|(_, node)| node.role == Role::Chunkserver);
     let last = loop {
         let line = from_old.send_a_record();
         if !from_old.writer.read_line().contains("offset") {
             break line;
         }
         from_old.acknowledged += &line;
+        let (index, node) = servers.next().expect("the old writer outlasted a restart of every chunkserver");
+        site.stop(index);
+        site.cluster.restart(index).unwrap();
+        eventually("the node is healthy", || is_healthy(&node.addr).then_some(()));
     };
     let ended = from_old.writer.finish();
     assert!(ended.code != Some(0) && ended.stderr.contains(UPGRADE), "{}", ended.stderr);
