@@ -1,5 +1,6 @@
 """Reads by time, through the command line, Python and the gateway."""
 
+import contextlib
 import json
 import pickle
 import re
@@ -25,8 +26,8 @@ def fs(cluster):
 @pytest.fixture(scope="module")
 def periods(fs):
     """Four times, and the records that three writers of a wide file appended between each two."""
-    if fs.exists(PATH):  # A worker may come back to this module, on the same cluster.
-        fs.remove(PATH)
+    with contextlib.suppress(tallyfs.NotFound):  # A worker may come back to this module, on the same cluster.
+        fs.rm(PATH)
     fs.appender(PATH).close()
     fs.set_width_limits(PATH, min=3)
     times, records = [datetime.now(timezone.utc)], []
