@@ -136,6 +136,29 @@ fn every_reader_is_told_of_what_was_given_up_on_after_an_old_image() {
 }
 
 #[test]
+#[should_panic(expected = "a cursor passed the loss")] // Known bug W1520
+fn a_trim_does_not_hide_what_was_given_up_on_after_an_old_image() {
+    use client::{ReadOptions, Start};
+
+    use crate::hidden_losses::reopened_seals::{drain, following};
+
+    usual().trusting_restarts().tell(async |cluster, client| {
+        append_after_images(cluster, &client, KNOWN_AGE).await.go_back(cluster, 1, wipe).await;
+        let mut follower = client.reader(PATH, following()).await.unwrap();
+        assert_eq!(drain(&mut follower).await, ("ab".to_owned(), None));
+        let resuming = || ReadOptions { from: Start::Cursor(follower.cursor()), ..Default::default() };
+        give_up_as_the_alarm_says(&client).await;
+        let (next, _) = append(cluster, &client, "z").await;
+        sleep(60 * SECOND).await;
+        assert!(matches!(read_with(&client, resuming()).await.1, Some(client::Error::Lost { .. })));
+
+        client.trim(PATH, &client::Stop::Seek(cluster.chunk_size().start_of(next.first))).await.unwrap();
+        let resumed = async { client.reader(PATH, resuming()).await?.next().await };
+        assert!(resumed.await.is_err(), "a cursor passed the loss");
+    });
+}
+
+#[test]
 fn one_old_disk_is_known_beside_its_servers_sound_one() {
     let settings = Settings { disks_by_server: vec![2; 6], ..Settings::plain(CHUNK_BYTES) };
     Story::on(settings).damaging_disks().tell_twins(async |cluster, client| {
