@@ -31,20 +31,20 @@ pub fn has_spare_room(catalog: &Catalog, registry: &ServerRegistry) -> bool {
     nearly_full.count() * FULL_DISKS_DIVISOR < reports.len().max(1)
 }
 
-/// A file's rule as it was at some entry of the log.
+/// A file's limits as they were at some entry of the log. A move to where they are the same doesn't change them.
 #[derive(Clone, Copy)]
 pub struct SeenRule {
     index: LogIndex,
-    rule: Option<(FileId, Retention)>,
+    rule: Option<Retention>,
 }
 
 impl SeenRule {
     pub fn of(file: FileId, catalog: &Catalog) -> Self {
-        Self { index: catalog.log_position().index, rule: catalog.retention_of(file) }
+        Self { index: catalog.log_position().index, rule: catalog.retention_of(file).map(|(_, rule)| rule) }
     }
 
     pub fn stands(self, file: FileId, catalog: &Catalog) -> bool {
-        catalog.retention_of(file) == self.rule && !catalog.is_retention_set_since(file, self.index)
+        Self::of(file, catalog).rule == self.rule && !catalog.is_retention_set_since(file, self.index)
     }
 }
 
@@ -120,6 +120,8 @@ impl RetentionHolds {
         let Look { catalog, now, has_space } = look;
         let hold = self.0.entry(file).or_default();
         if is_out_of_reach {
+            // A new leader goes on from the wait that the last one logged.
+            hold.follow_catalog(file, look);
             let earlier = hold.granted.map(|it| it.catch_up.waited).unwrap_or_default();
             let since = Uptime(now.0.saturating_sub(earlier));
             hold.for_servers.get_or_insert_with(|| Wait { since, seen: SeenRule::of(file, catalog) });

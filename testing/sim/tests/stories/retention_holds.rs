@@ -126,3 +126,36 @@ fn an_election_begins_no_hold() {
         assert!(client.stat(PATH).await.unwrap().file.unwrap().start.0 > 0);
     });
 }
+
+#[test]
+fn a_move_to_the_same_limits_ends_no_hold() {
+    three_servers_at(Level::NEWEST).tell(async |cluster, client| {
+        client.make_directory("/archive").await.unwrap();
+        set_retention(&client, "/archive", Some(10)).await;
+        set_retention(&client, "/queues", Some(10)).await;
+        append(cluster, &client, "abcde").await;
+        restart_a_server(cluster, &client, 90).await;
+        sleep(25 * SECOND).await;
+        client.rename(PATH, "/archive/0", false).await.unwrap();
+        sleep(20 * SECOND).await;
+        assert!(chunks(cluster) > 0, "the move ended the hold");
+    });
+}
+
+#[test]
+fn a_wait_for_servers_goes_on_through_an_election() {
+    three_servers_at(Level::NEWEST).tell(async |cluster, client| {
+        set_retention(&client, PATH, Some(60)).await;
+        append(cluster, &client, "a").await;
+        sleep(40 * SECOND).await;
+        cut_power(&cluster.servers);
+        sleep(150 * SECOND).await;
+        let leader = [cluster.leader().clone()];
+        cut_power(&leader);
+        restart(&leader);
+        sleep(80 * SECOND).await;
+        restart(&cluster.servers);
+        sleep(105 * SECOND).await;
+        assert!(chunks(cluster) > 0, "the wait before the election was forgotten");
+    });
+}
