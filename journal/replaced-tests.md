@@ -3375,7 +3375,8 @@ It also found the rewritten mutant `send-changes-after-a-lost-reply` to be the s
 ## The five minutes after a late seal
 
 Two tests in `catalog/expiry.rs` demanded that the log refuse retention for at least five minutes after a late seal, which was [a bug](bugs/H1323-a-short-wait-suspended-retention.md). They now run at level 3, with the same steps and figures, since old logs must replay as they did.
-The stories in `retention_holds.rs` check the leader's hold, and those in `retention.rs` and `hidden_losses/retention.rs` are unchanged. This has had no independent check.
+The stories in `retention_holds.rs` check the leader's hold, and those in `retention.rs` and `hidden_losses/retention.rs` are unchanged.
+An independent review found both as strict as before at level 3. At level 4, no test now pins the exact length of the time to catch up, and none saw that [a move or an election cut it short](bugs/W1521-a-hold-ended-early.md), so it added two stories.
 
 ## A verdict that a snapshot supplies
 
@@ -3386,3 +3387,5 @@ The stories in `retention_holds.rs` check the leader's hold, and those in `reten
 
 `a_batch_that_its_sender_gave_up_on_early_…` passed only if its gateway's packets got through before that gateway had the lease moved. A shift in timing lost that race, which shows [a real bug](bugs/W1503-a-late-batch-in-a-moved-lease.md) that isn't fixed.
 **The story is now weaker:** its gateway is cut off from the coordinators too, so the lease stays. The other side of the race is a new story that is expected to fail. This has had no independent check.
+`test_a_stream_gives_a_resent_record_once_though_its_first_copy_is_trimmed` likewise demanded that a new stream lack an acknowledged record above the file's start. It now demands that record, and still that the older stream not get it again.
+An independent review found both as strict as before. Each still demands exact outcomes, and only the one that hid a record has changed.

@@ -354,6 +354,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W1286](W1286-a-restore-forgot-a-give-up.md) | **Open** | A restore forgets a give-up, and readers then pass the lost record |
 | [W1287](W1287-a-stale-tail-after-a-restore.md) | **Open** | After a restore, a dead primary's unacknowledged tail takes offsets that were acknowledged |
 | [W1520](W1520-a-trim-erased-a-loss.md) | **Open** | A trim erases a loss that left no void, and readers pass it |
+| [W1521](W1521-a-hold-ended-early.md) | Fixed | A move or an election cut short the readers' time to catch up |
 | [W1389](W1389-a-streams-path-was-the-directorys.md) | Fixed | A stream's `path` was the directory's for files that had been rotated out |
 | [W1494](W1494-a-replaced-worker-missed-its-successor.md) | **Open** | Below level 4, a replaced consumer goes on if its last file has gone |
 | [W1390](W1390-a-streams-since-ignored-later-files.md) | Fixed | A stream's `since` didn't apply to files that it found later |
