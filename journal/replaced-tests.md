@@ -3389,3 +3389,8 @@ An independent review found both as strict as before at level 3. At level 4, no 
 **The story is now weaker:** its gateway is cut off from the coordinators too, so the lease stays. The other side of the race is a new story that is expected to fail. This has had no independent check.
 `test_a_stream_gives_a_resent_record_once_though_its_first_copy_is_trimmed` likewise demanded that a new stream lack an acknowledged record above the file's start. It now demands that record, and still that the older stream not get it again.
 An independent review found both as strict as before. Each still demands exact outcomes, and only the one that hid a record has changed.
+**The story is now weaker:** its gateway is cut off from the coordinators too, so the lease stays. The other side of the race is a new story that is expected to fail. A second reading found that the two together still demand what the one did.
+
+## An old writer after finalizing
+
+The roll test fed a writer of the previous release until it was refused, which happens when its lease ends. Nothing in the test ended that lease, so it could run for the lease's hour. It now restarts the chunkservers in turn, and fails if the writer outlasts them all.
