@@ -2084,7 +2084,7 @@ The demand that nothing is skipped is unchanged, but a cursor that never moved m
 
 ## A balanced panel, and seals beside lasting damage
 
-These follow [H1450](bugs/H1450-a-power-cut-stopped-small-clusters.md) and [H1451](bugs/H1451-one-damaged-disk-held-up-a-seal.md). They have had no independent check.
+These follow [H1450](bugs/H1450-a-power-cut-stopped-small-clusters.md) and [H1451](bugs/H1451-one-damaged-disk-held-up-a-seal.md).
 
 | The test | What changed |
 |---|---|
@@ -2095,6 +2095,9 @@ These follow [H1450](bugs/H1450-a-power-cut-stopped-small-clusters.md) and [H145
 | `giving_up_on_a_zeroed_log_beside_a_wiped_disk…` | It runs only under `--third-disk-timeout`, since the other twin has nothing to give up |
 | `the_checkers_do_not_take_a_void_for_a_record` | A second frame follows the rotten one, so that there is still a void |
 | The helper `give_up_as_the_alarms_say` | It counts and gives up each chunk's first frames, which were all that used to be named |
+
+**An independent review** found that the two looser stories had accepted a real loss, [L1530](bugs/L1530-a-late-disk-counted-as-lasting-damage.md). They and `giving_up_on_a_zeroed_log…` are as they were before, and the two stories that replaced their twins are gone. The other changes are as strict as before, apart from the new counts.
+The review itself changed two tests, which nobody else has checked. `…needs_only_that_disk_forgotten_on_the_defaults` is marked for H63 again, and the model no longer demands an end beside a destroyed disk.
 
 ## Tests that relied on too few witnesses
 

@@ -45,4 +45,4 @@ None, since no fix was kept.
 
 ## What is left
 
-[H1451](H1451-one-damaged-disk-held-up-a-seal.md) has since chosen the short history, if the second disk is known to be destroyed. Under `--third-disk-timeout`, a disk that was replaced after a reboot still holds up the seal until it is forgotten, and one test stays marked for that.
+[H1451](H1451-one-damaged-disk-held-up-a-seal.md) has since chosen the short history for two erased logs. It did so beside a destroyed disk too, until [L1530](L1530-a-late-disk-counted-as-lasting-damage.md), so two tests stay marked for that.

@@ -36,9 +36,6 @@ const DISKS: [Disk; 9] =
 
 pub fn ends_without_the_frame(disks: [Disk; 3], shortcut: Option<Shortcut>) -> bool {
     let prefix = ChunkDigest::default();
-    let is_destroyed = |disk: &Disk| {
-        *disk == Destroyed || (*disk == Late && shortcut == Some(Shortcut::CountLateAsDestroyed))
-    };
     let answer = |(number, disk)| {
         let reply = match disk {
             NeverHadIt | FreshImage | KnownImage => Reply::Given(Rest::Verified(prefix)),
@@ -47,6 +44,9 @@ pub fn ends_without_the_frame(disks: [Disk; 3], shortcut: Option<Shortcut>) -> b
             Erased => Reply::Given(Rest::Erased),
             Unreadable if shortcut == Some(Shortcut::CountUnreadable) => Reply::Given(Rest::Erased),
             Unreadable => Reply::Unreadable,
+            Late | Destroyed if shortcut == Some(Shortcut::CountLateAsDestroyed) => {
+                Reply::Given(Rest::Erased)
+            }
             Late | Destroyed => return None,
         };
         let source = if disk == KnownImage { Source::OldImage } else { Source::Own };
@@ -58,7 +58,7 @@ pub fn ends_without_the_frame(disks: [Disk; 3], shortcut: Option<Shortcut>) -> b
         })
     };
     let answers = Vec::from_iter((0..).zip(disks).filter_map(answer));
-    count_denials_beside_damage(prefix, &answers, disks.into_iter().filter(is_destroyed).count()).is_some()
+    count_denials_beside_damage(prefix, &answers).is_some()
 }
 
 /// The histories in which an acknowledged frame is hidden, though at most two disks are harmed.

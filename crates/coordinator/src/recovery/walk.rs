@@ -126,16 +126,11 @@ pub fn judge_erased(prefix: ChunkDigest, own: impl Iterator<Item = Continuation>
 }
 
 /// How many of a lease's disks deny the frame after `prefix`, if that is enough for the chunk to end there though others are damaged.
-/// `destroyed` is how many of its disks are known to be gone, and so gave no answer.
 ///
 /// Each of the three must deny the frame or have lost it for good, and one denial must be from a disk that isn't known for an old
 /// image. An acknowledged frame was on all three, so this is wrong only if all three are harmed. A disk that is unreadable or
-/// late may be unharmed, so it never counts.
-pub fn count_denials_beside_damage(
-    prefix: ChunkDigest,
-    answers: &[Answer],
-    destroyed: usize,
-) -> Option<usize> {
+/// late may be unharmed, so it never counts. Nor does one that counts as destroyed, which may only have been mounted late.
+pub fn count_denials_beside_damage(prefix: ChunkDigest, answers: &[Answer]) -> Option<usize> {
     let denies = |answer: &Answer| answer.reply == Reply::Given(Rest::Verified(prefix));
     let is_damaged_for_good = |answer: &Answer| match answer.reply {
         Reply::Given(Rest::Erased) => true,
@@ -144,7 +139,7 @@ pub fn count_denials_beside_damage(
         Reply::Given(Rest::Verified(_)) | Reply::Unreadable | Reply::Silent => false,
     };
     let all_count = answers.iter().all(|it| denies(it) || (it.is_own && is_damaged_for_good(it)))
-        && answers.iter().filter(|it| it.is_own).count() + destroyed == 3;
+        && answers.iter().filter(|it| it.is_own).count() == 3;
     let denials = answers.iter().filter(|it| it.source == Source::Own && denies(it)).count();
     (all_count && denials > 0).then_some(denials)
 }

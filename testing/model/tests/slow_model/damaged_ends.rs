@@ -16,7 +16,7 @@ fn an_unreadable_or_late_disk_that_counted_would_hide_a_frame() {
 
 #[test]
 fn one_sound_denial_ends_a_chunk_beside_any_lasting_damage_and_a_known_image_does_not() {
-    let harms = [Rotten, Erased, Destroyed, KnownImage];
+    let harms = [Rotten, Erased, KnownImage];
     for (one, other) in harms.into_iter().flat_map(|one| harms.map(|other| (one, other))) {
         assert!(ends_without_the_frame([NeverHadIt, one, other], None), "{one:?}, {other:?}");
         assert!(!ends_without_the_frame([KnownImage, one, other], None), "{one:?}, {other:?}");

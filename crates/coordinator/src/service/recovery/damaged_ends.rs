@@ -8,7 +8,7 @@ use protocol::{ChunkDigest, Handle};
 
 use super::give_up::give_up;
 use super::walk::{examine_rest, extend_from_copies};
-use crate::catalog::{Catalog, DiskNumber, DiskState};
+use crate::catalog::{Catalog, DiskNumber};
 use crate::recovery::walk::{self, Answer, Obstacle, Reply, Step};
 use crate::service::Leader;
 
@@ -43,13 +43,7 @@ pub async fn end_beside_damage(leader: &Leader, handle: Handle, disks: &[DiskNum
     };
     leader.read(may_end).then_some(())?;
     let answers = ask(leader, handle, disks, prefix).await;
-    let destroyed = leader.read(|catalog| {
-        let is_gone = |disk| {
-            catalog.disk(disk).state == DiskState::Destroyed && !catalog.is_only_presumed_destroyed(disk)
-        };
-        catalog.own_disks(handle.lease).into_iter().filter(|it| !disks.contains(it) && is_gone(*it)).count()
-    });
-    let denials = walk::count_denials_beside_damage(prefix, &answers, destroyed)?;
+    let denials = walk::count_denials_beside_damage(prefix, &answers)?;
     for answer in &answers {
         has_nothing_after_damage(leader, handle, answer).await.then_some(())?;
     }

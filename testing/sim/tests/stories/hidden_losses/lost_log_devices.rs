@@ -5,6 +5,7 @@ use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 use crate::hidden_losses::story::*;
+use crate::hidden_losses::zeroed_logs::expect_notices_of_one_denial;
 
 fn with_log_devices() -> Settings {
     Settings { has_log_devices: true, ..Settings::plain(CHUNK_BYTES) }
@@ -31,6 +32,7 @@ fn two_lost_log_devices_need_no_operator() {
         while_down(&servers, || servers[..2].iter().for_each(|it| lose_log(it)));
         sleep(60 * SECOND).await;
         expect_a_healthy_file(&client, "abc").await;
+        expect_notices_of_one_denial(&client, 1).await;
     });
 }
 
