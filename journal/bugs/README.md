@@ -132,7 +132,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L1325](L1325-dead-frames-counted-for-retention.md) | Fixed | After a failover, a limit on size dropped records that it was to keep |
 | [L1452](L1452-no-word-of-a-seal-on-one-denial.md) | Fixed | Nothing said that a seal rested on one disk |
 | [L1530](L1530-a-late-disk-counted-as-lasting-damage.md) | Fixed | A disk that was only away counted as lasting damage |
-| [L1531](L1531-a-shrunken-panel-needed-only-two-witnesses.md) | **Open** | A panel that failures had shrunk needed only two witnesses |
+| [L1531](L1531-a-shrunken-panel-needed-only-two-witnesses.md) | Fixed | A panel that failures had shrunk needed only two witnesses |
 
 | Wrong answers | State | What happened |
 |---|---|---|

@@ -15,6 +15,9 @@ const PANEL_SIZE_MIN: usize = 3;
 /// The smallest panel that can do without two members both for a change and for the check. Servers on the coordinators' machines
 /// are left off only if there are so many others.
 const APART_MIN: usize = 7;
+/// With so many servers, a change needs three witnesses however many have failed, so that it outlasts two harmed machines.
+const LARGE_CLUSTER_MIN: usize = 5;
+const LARGE_CLUSTER_WITNESSES_MIN: usize = 3;
 
 /// How well a server would do as a member, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,29 +70,36 @@ pub(super) fn choose_panel(
         .iter()
         .any(|it| it.fitness == Fitness::Failed || (it.fitness == Fitness::Fit && is_unheard(it)));
     let count_max = if has_failures { current.witness_count() } else { usize::MAX };
-    let chosen = spread_over_racks(eligible(candidates, current));
+    let staying = candidates.iter().filter(|it| it.fitness != Fitness::Draining).count();
+    let count_min = if staying >= LARGE_CLUSTER_MIN { LARGE_CLUSTER_WITNESSES_MIN } else { 0 };
+    let chosen = spread_over_racks(eligible(candidates, current, PANEL_SIZE_MIN.max(count_min + 1)));
     let members = chosen.iter().map(|&Candidate { fitness, number, server, .. }| {
         let disks =
             if fitness == Fitness::Draining { server.disks.clone() } else { staying_disks(catalog, server) };
         PanelMember { server: number, disks: choose_disks(registry, &disks, sitting(number)) }
     });
     let panel = WitnessPanel { members: members.collect(), spare_witnesses: 0 };
-    panel.needing(balanced_count(&rack_sizes(&chosen)).min(count_max))
+    panel.needing(balanced_count(&rack_sizes(&chosen)).min(count_max).max(count_min))
 }
 
 /// A member that has failed leaves even if nobody can take its place, so that the next failure is judged by a smaller panel.
 /// But it stays while the others are too few to witness that, since it may be the first to return.
-fn eligible<'a>(mut candidates: Vec<Candidate<'a>>, current: &WitnessPanel) -> Vec<Candidate<'a>> {
+/// It also stays if fewer than `size_min` would be left.
+fn eligible<'a>(
+    mut candidates: Vec<Candidate<'a>>,
+    current: &WitnessPanel,
+    size_min: usize,
+) -> Vec<Candidate<'a>> {
     let count = |test: fn(&Candidate) -> bool| candidates.iter().filter(|it| test(it)).count();
-    let is_short = count(|it| it.fitness == Fitness::Fit) < PANEL_SIZE_MIN;
+    let fit_count = count(|it| it.fitness == Fitness::Fit);
     let is_stuck = count(|it| !it.is_new && it.fitness != Fitness::Failed) < current.witness_count();
-    let lacks_members = count(|it| it.fitness == Fitness::Fit || !it.is_new) < PANEL_SIZE_MIN;
+    let lacks_members = count(|it| it.fitness == Fitness::Fit || !it.is_new) < size_min;
     let can_be_apart = count(|it| it.fitness == Fitness::Fit && !it.is_beside_coordinator) >= APART_MIN;
     candidates.retain(|it| match it.fitness {
         Fitness::Fit => !(it.is_beside_coordinator && can_be_apart),
         Fitness::Failed if it.is_new => lacks_members,
-        Fitness::Failed => is_short || is_stuck,
-        Fitness::Draining => is_short && !it.is_new,
+        Fitness::Failed => fit_count < size_min || is_stuck,
+        Fitness::Draining => fit_count < PANEL_SIZE_MIN && !it.is_new,
     });
     candidates
 }

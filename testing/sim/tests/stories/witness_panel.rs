@@ -306,14 +306,17 @@ fn a_running_server_that_is_held_back_is_not_forgotten() {
 }
 
 #[test]
-fn servers_that_fail_one_after_another_leave_the_panel_and_stop_no_change() {
+fn servers_that_fail_one_after_another_leave_the_panel_but_a_change_keeps_three_witnesses() {
     with_servers(8, 8).tell(async |cluster, client| {
-        for server in cluster.servers[2..].chunks(1) {
+        for server in cluster.servers[3..].chunks(1) {
             cut_power(server);
             sleep(6 * SECOND).await;
         }
         client.make_directory("/new").await.unwrap();
-        assert_eq!(cluster.leaders_catalog().witness_panel().members.len(), 3);
+        assert_eq!(cluster.leaders_catalog().witness_panel().members.len(), 4);
+        cut_power(&cluster.servers[2..3]);
+        sleep(6 * SECOND).await;
+        client.make_directory("/unconfirmed").await.expect_err("two servers confirmed a change");
         restart(&cluster.servers[2..]);
         sleep(5 * SECOND).await;
         assert_eq!(cluster.leaders_catalog().witness_panel().members.len(), 8);
