@@ -3397,3 +3397,11 @@ An independent review found both as strict as before. Each still demands exact o
 ## An old writer after finalizing
 
 The roll test fed a writer of the previous release until it was refused, which happens when its lease ends. Nothing in the test ended that lease, so it could run for the lease's hour. It now restarts the chunkservers in turn, and fails if the writer outlasts them all.
+
+## Three stories whose set-up depended on the schedule
+
+Their demands are unchanged. This has had no independent check.
+
+- The stories of clones beside a running lease cut the servers off after 1 s, before a heartbeat had reported the last record in four seeds of six. They now wait 2.5 s, and run four seeds.
+- The story of an acknowledgement that is never delivered reset its connection. The simulator now delivers what came before a reset, so it cuts the link instead.
+- The story of a paused holder needed a copyset that puts it in each slot. It now tries up to eight seeds for one.

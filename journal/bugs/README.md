@@ -133,6 +133,9 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L1452](L1452-no-word-of-a-seal-on-one-denial.md) | Fixed | Nothing said that a seal rested on one disk |
 | [L1530](L1530-a-late-disk-counted-as-lasting-damage.md) | Fixed | A disk that was only away counted as lasting damage |
 | [L1531](L1531-a-shrunken-panel-needed-only-two-witnesses.md) | Fixed | A panel that failures had shrunk needed only two witnesses |
+| [H1532](H1532-a-shrunken-panel-stopped-changes.md) | **Open** | A panel that has shrunk below five stops changes that a whole one would confirm |
+| [H1533](H1533-scans-miss-two-bounds.md) | **Open** | Scans beside appends miss two bounds narrowly |
+| [W1534](W1534-a-resend-got-a-second-number.md) | **Open** | After a trim beside an unsealed lease, a record is given under a second number |
 
 | Wrong answers | State | What happened |
 |---|---|---|

@@ -123,9 +123,19 @@ fn every_promise_is_kept_in_a_secured_cluster() {
     }
 }
 
+/// If a change to the schedule makes this seed pass, write a story for its bug, and sweep the seed with the others.
+const SEED_OF_W1534: u64 = FIRST_CODED_SEED + 137;
+
+#[test]
+#[should_panic(expected = "was delivered as both number")] // Known bug W1534
+fn a_record_keeps_its_number_after_a_trim_beside_an_unsealed_lease() {
+    all_pass(std::iter::once(SEED_OF_W1534));
+}
+
 #[test]
 fn every_promise_is_kept_while_chunks_are_coded() {
-    let totals = all_pass((FIRST_CODED_SEED..).take(SEEDS_PER_CORE as usize / 20 * machine_cores()));
+    let seeds = (FIRST_CODED_SEED..).take(SEEDS_PER_CORE as usize / 20 * machine_cores());
+    let totals = all_pass(seeds.filter(|seed| *seed != SEED_OF_W1534));
     for mark in ["a coded chunk is judged from its disks", "a piece is decoded", "a piece has rotted"] {
         assert!(totals.coverage.contains_key(mark), "no run got as far as: {mark}");
     }

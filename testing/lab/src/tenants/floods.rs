@@ -267,7 +267,15 @@ pub fn all() -> Result<Vec<Flood>> {
         IsNewToGroup => {
             it.call(IsNewToGroup { added: Added, group: "group".parse().ok()?, topic: it.new_path(), partition: any_file(it) }).await
         };
-        GetGroupOffset => it.call(GetGroupOffset { added: Added, group: "group".parse().ok()?, topic: it.new_path(), index: 0 }).await;
+        GetGroupOffset => {
+            let topic = it.path("group-topic");
+            let ask = GetGroupOffset { added: Added, group: "group".parse().ok()?, topic: topic.clone(), index: 0 };
+            if it.call(ask.clone()).await.is_none() {
+                _ = it.call(CreateTopic { added: Added, creation: Creation::regardless(nonce()), path: topic.clone(), partitions: PARTITIONS_MAX, configs: Default::default(), retention: None.into() }).await;
+                _ = it.call(OpenTopic { added: Added, path: topic }).await;
+            }
+            it.call(ask).await
+        };
         GetOffsetLeft => it.call(GetOffsetLeft { added: Added, group: "group".parse().ok()?, topic: it.new_path(), index: 0 }).await;
         ForgetGroup => it.call(ForgetGroup { added: Added, nonce: nonce(), group: "group".parse().ok()?, root: it.new_path() }).await;
         GetRoster => it.call(GetRoster { added: Added, group: protocol::Fingerprint::of(b"group") }).await;

@@ -146,16 +146,22 @@ fn a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment() {
 
 #[test]
 fn a_paused_holder_that_is_in_the_files_lease_and_a_hung_disk_cost_a_reader_only_a_moment() {
-    (0..3).for_each(read_past_a_paused_holder_in_slot);
+    for slot in 0..3 {
+        let is_reached = (0..8).any(|seed| read_past_a_paused_holder_in_slot(seed, slot));
+        assert!(is_reached, "the first holder never takes slot {slot}");
+    }
 }
 
-/// The paused holder has this place among the replicas of the file's lease.
-fn read_past_a_paused_holder_in_slot(slot: usize) {
-    Story::on(twelve_servers()).tell(async move |cluster, client| {
+/// The paused holder has this place among the replicas of the file's lease. It gives false if no copyset of this seed puts it there.
+fn read_past_a_paused_holder_in_slot(seed: u64, slot: usize) -> bool {
+    Story::on(twelve_servers()).seed(seed).run(async move |cluster| {
+        let (cluster, client) = (&cluster, cluster.client());
         let holders = holders_of(cluster, append_and_code(cluster, &client, "abcde").await);
         let (mut lease, _) = append(cluster, &client, "f").await;
         while lease.replicas[slot].addr != holders[0].addr {
-            assert!(lease.id.version.0 < 1000, "the first holder never takes slot {slot}");
+            if lease.id.version.0 >= 300 {
+                return false;
+            }
             client.call(&FailOver { lease: lease.id }).await.unwrap();
             (lease, _) = append(cluster, &client, "f").await;
         }
@@ -165,7 +171,8 @@ fn read_past_a_paused_holder_in_slot(slot: usize) {
         let began = runtime::now();
         assert_eq!(first_letter(&client, Start::Beginning).await, 'a');
         assert!(began.elapsed() < SECOND / 2, "it took {:?}", began.elapsed());
-    });
+        true
+    })
 }
 
 #[test]

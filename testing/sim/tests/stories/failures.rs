@@ -141,11 +141,12 @@ async fn overtake_an_acknowledgement(cluster: &Rc<Cluster>, client: &Client, bac
     sleep(SECOND / 10).await;
     network.heal_link_with_back_off(&primary.machine, &cluster.operator, back_off);
     if back_off > SECOND {
-        // The primary exits first. Its kernel might still deliver what it had sent, so the connection is reset just before.
+        // The primary exits first. Its kernel might still deliver what it had sent, so the link is cut again just before.
         sleep(SECOND * 85 / 100).await;
-        network.reset_connections(&primary.machine, 1);
+        network.cut(&primary.machine, &cluster.operator);
     }
     ack.await.unwrap();
+    network.heal();
 }
 
 #[test]

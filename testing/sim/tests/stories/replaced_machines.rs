@@ -142,11 +142,12 @@ async fn seal_from_three_copies_and_bring_back_the_originals(cluster: &Rc<Cluste
 
 /// The originals acknowledge "c" after the new machines have started, and return a minute later.
 fn expect_an_error_until_the_originals_return(are_copies: &'static [bool]) {
-    usual().tell(async move |cluster, client| {
+    usual().tell_each(0..4, async move |cluster, client| {
         let (_, originals) = append(cluster, &client, "a").await;
         let (writer, on_writer) = (cluster.world.machine("writer"), cluster.clone());
         let replacing = async {
-            sleep(SECOND).await;
+            // By then a heartbeat has told the leader that "b" is committed.
+            sleep(SECOND * 5 / 2).await;
             cut_off_and_replace(cluster, &originals, &writer, are_copies)
         };
         let ((), twins) = futures::join!(writer.run(append_b_and_later_c(on_writer)), replacing);
