@@ -136,6 +136,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H1532](H1532-a-shrunken-panel-stopped-changes.md) | **Open** | A panel that has shrunk below five stops changes that a whole one would confirm |
 | [H1533](H1533-scans-miss-two-bounds.md) | **Open** | Scans beside appends miss two bounds narrowly |
 | [W1534](W1534-a-resend-got-a-second-number.md) | **Open** | After a trim beside an unsealed lease, a record is given under a second number |
+| [H1535](H1535-a-stepped-clock-stopped-a-reader.md) | **Open** | A clock that steps for a moment stops a reader by time |
 
 | Wrong answers | State | What happened |
 |---|---|---|

@@ -43,9 +43,18 @@ fn a_seed_run_twice_gives_the_same_trace() {
     assert_ne!(tallyfs_sim::run(0, None).trace, tallyfs_sim::run(1, None).trace);
 }
 
+/// If a change to the schedule makes this seed pass, write a story for its bug, and sweep the seed with the others.
+const SEED_OF_H1535: u64 = 1083;
+
+#[test]
+#[should_panic(expected = "reads by time have stopped")] // Known bug H1535
+fn a_clock_that_steps_for_a_moment_stops_no_reader_for_good() {
+    all_pass(std::iter::once(SEED_OF_H1535));
+}
+
 #[test]
 fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
-    let totals = all_pass(0..SEEDS_PER_CORE * machine_cores() as u64);
+    let totals = all_pass((0..SEEDS_PER_CORE * machine_cores() as u64).filter(|seed| *seed != SEED_OF_H1535));
     for mark in [
         "a restarted replica reports from its disk",
         "a lease that can't be sealed is skipped",
